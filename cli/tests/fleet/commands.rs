@@ -60,18 +60,15 @@ fn stop_ends_balancing_outranks_clients_and_outlasts_a_restart_without_disks() {
     fleet.wait_for_power(1_000_000);
 }
 
-/// A command that has stalled for the 0.2 s of concurrency rightly loses to the newer ones, and is given again.
-/// The client's estimate of the fleet time may be early by as much as the stall.
-fn deliver_single_command(fleet: &TestFleet) {
-    wait_until("a single command is delivered", || {
-        let start = std::time::Instant::now();
-        let output = fleet.build_command("setpoint 0MW --once").output().unwrap();
-        let text = String::from_utf8_lossy(&output.stdout);
-        let is_superseded =
-            start.elapsed() >= Duration::from_millis(100) && text.contains("does not exceed");
-        assert!(output.status.success() || is_superseded, "{output:?}");
-        output.status.success()
-    });
+/// Returns whether the command is delivered. One that has stalled for the 0.2 s of concurrency must lose to the
+/// newer ones. A stalled status reply counts twice, because it also makes the command's time an early estimate.
+fn send_single_command(fleet: &TestFleet) -> bool {
+    let start = std::time::Instant::now();
+    let output = fleet.build_command("setpoint 0MW --once").output().unwrap();
+    let is_superseded = start.elapsed() >= Duration::from_millis(100)
+        && String::from_utf8_lossy(&output.stdout).contains("does not exceed");
+    assert!(output.status.success() || is_superseded, "{output:?}");
+    output.status.success()
 }
 
 #[test]
@@ -87,13 +84,18 @@ fn single_command_is_delivered_while_two_clients_stream() {
             .unwrap()
     });
     std::thread::scope(|scope| {
-        let commands = scope.spawn(|| (0..40).for_each(|_| deliver_single_command(&fleet)));
+        let commands = scope.spawn(|| (0..40).filter(|_| !send_single_command(&fleet)).count());
         while !commands.is_finished() {
             for stream in &mut streams {
                 writeln!(stream.stdin.as_mut().unwrap(), "1MW").unwrap();
             }
             std::thread::sleep(Duration::from_millis(25));
         }
+        let stalled_count = commands.join().unwrap();
+        assert!(
+            stalled_count <= 4,
+            "{stalled_count} of 40 commands have lost"
+        );
     });
     for mut stream in streams {
         stream.wait().unwrap();

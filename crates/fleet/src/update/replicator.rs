@@ -245,8 +245,9 @@ impl Replicator {
         output
     }
 
-    pub fn is_behind(&self) -> bool {
-        self.select_source().is_some()
+    /// A peer that has failed to supply the revision that it announces does not count.
+    pub fn is_behind(&self, now: Instant) -> bool {
+        self.select_source().is_some_and(|source| source.1 <= now)
     }
 
     /// Returns the peer that is ahead and has gone longest without a penalty.

@@ -142,7 +142,7 @@ impl Service for ManifestService {
         }
         self.start_writer(now);
         let revision = self.store.get_log_revision();
-        let version = (revision, self.replicator.is_behind());
+        let version = (revision, self.replicator.is_behind(now));
         if std::mem::replace(&mut self.key_history_version, version) != version {
             let mut keys = self.store.get_operator_key_history();
             keys.is_incomplete = version.1;

@@ -9,7 +9,7 @@ use crate::api::{
     Acknowledgement, ConfirmationRequest, Refusal, RefusalCode, SetpointRequest, Status,
     StopRequest,
 };
-use crate::view::{SEQUENCE_STRIDE, compute_max_sequence};
+use crate::view::{CONCURRENCY_WINDOW_MS, SEQUENCE_STRIDE, compute_max_sequence};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::stop::StopConfirmation;
 use nexbridge_types::{
@@ -22,8 +22,7 @@ use std::ops::Range;
 const STRIDE_GROWTH: u64 = 8;
 /// Keeps a step near 1 s of fleet time, which the gateways accept.
 const MAX_STRIDE_EXPONENT: u32 = 3;
-/// Commands that are closer than this are concurrent, because clients know the fleet time no better.
-pub(super) const CONCURRENCY_WINDOW_US: u64 = 200_000;
+pub(super) const CONCURRENCY_WINDOW_US: u64 = CONCURRENCY_WINDOW_MS * 1000;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Command {
@@ -116,6 +115,19 @@ impl Issuer {
     /// Whether the gateways have a command that is newer than one that was given at `given_at_us`.
     pub fn is_superseded(&self, given_at_us: u64) -> bool {
         self.reported_given_at_us >= Some(given_at_us.saturating_add(CONCURRENCY_WINDOW_US))
+    }
+
+    /// Returns the sequence of a command that was given at `given_at_us`, and is first signed much later. That
+    /// time is too low if an older command has a sequence ahead of it.
+    pub fn number_delayed_command(&self, given_at_us: u64) -> u64 {
+        if self
+            .reported_given_at_us
+            .is_some_and(|time_us| time_us < given_at_us)
+        {
+            advance_sequence(self.reported_sequence, 0).max(given_at_us)
+        } else {
+            given_at_us
+        }
     }
 
     /// A sequence that is ahead of the fleet time does not tell when its command was given.
@@ -349,6 +361,20 @@ mod tests {
         let body = issuer.sign_command(now, clock, Command::Release, 1).body;
         let request: StopRequest = serde_json::from_slice(&body).unwrap();
         assert_eq!(request.issued_at_ms, 50_000);
+    }
+
+    #[test]
+    fn delayed_command_outranks_only_an_older_one_whose_sequence_is_ahead() {
+        for (given_at_ms, is_outranked) in
+            [(Some(9_000), true), (Some(10_500), false), (None, false)]
+        {
+            let mut issuer = Issuer::new(OPERATOR_SECRET, &build_manifest(1).parameters, 1);
+            issuer.record_sequence(70_000_000, given_at_ms, 15_000);
+            assert_eq!(
+                issuer.number_delayed_command(10_000_000) > 70_000_000,
+                is_outranked
+            );
+        }
     }
 
     #[test]

@@ -219,7 +219,10 @@ impl Transmission {
             self.may_overtake(now, &issuer),
         ) {
             (0, _, true) => overtake(0).max(given_at_us),
-            (0, _, false) => self.origin.min_sequence.max(given_at_us),
+            (0, _, false) => self
+                .origin
+                .min_sequence
+                .max(issuer.number_delayed_command(given_at_us)),
             (_, Some(loss_count), true) => {
                 let now_us = clock.estimate_time_us(now);
                 let sequence = overtake(loss_count).max(now_us);

@@ -92,6 +92,20 @@ mod tests {
         );
     }
 
+    /// A known issue: the setpoint directly follows the frame at 6 s, which its N(R) cannot show.
+    #[test]
+    #[should_panic(expected = "dated over 0.2 s late")]
+    fn stalled_setpoint_without_a_tag_is_dated_within_the_concurrency_window() {
+        let arrival = Arrival {
+            acknowledged_until: Some(Instant(6_000_000)),
+            ..build_arrival(1, None, Some(6_500))
+        };
+        assert!(
+            arrival.estimate_given_at() <= Instant(6_200_000),
+            "it is dated over 0.2 s late"
+        );
+    }
+
     #[test]
     fn acknowledgement_of_a_later_frame_outweighs_an_earlier_tag() {
         let executed = build_arrival(1, Some((10_000, 10_000)), None);

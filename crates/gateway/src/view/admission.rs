@@ -20,6 +20,8 @@ pub const MAX_COMMAND_AGE: Duration = Duration::from_secs(2);
 /// A command advances the sequence by at least this and a renewal by 1, so that the renewals of a
 /// superseded client do not overtake a newer command.
 pub const SEQUENCE_STRIDE: u64 = 1_000;
+/// Commands that are closer than this are concurrent, because clients know the fleet time no better.
+pub const CONCURRENCY_WINDOW_MS: u64 = 200;
 const MAX_FUTURE_MS: u64 = 5_000;
 /// A release that is dated ahead would end a stop that a cut-off gateway accepts meanwhile.
 const MAX_RELEASE_LEAD_MS: u64 = 300;
@@ -169,7 +171,20 @@ impl Admission {
             let message = "the fleet is stopped; `nexbridge stop --release` releases it";
             return Err(Refusal::new(RefusalCode::Stopped, message));
         }
-        let is_newer = setpoint.sequence > self.get_highest_sequence();
+        // While sequences are ahead of the fleet time, they do not tell which command was given first.
+        let highest_sequence = self.get_highest_sequence();
+        let is_overtaking = highest_sequence / 1000 > time.0 + CONCURRENCY_WINDOW_MS
+            && (self.get_highest_sequence_time()).is_some_and(|given_at| {
+                given_at.0.saturating_sub(setpoint.issued_at.0) > CONCURRENCY_WINDOW_MS
+            });
+        if is_overtaking && setpoint.sequence > highest_sequence {
+            let message = format!(
+                "sequence {highest_sequence} was given after issued_at_ms {}",
+                setpoint.issued_at.0
+            );
+            return Err(Refusal::new(RefusalCode::StaleSequence, message));
+        }
+        let is_newer = setpoint.sequence > highest_sequence;
         self.check_freshness(setpoint.sequence, is_newer, setpoint.issued_at, now, time)?;
         if self.next_arrival - now >= RATE_INTERVAL * BURST_COUNT {
             let message = format!(
@@ -447,6 +462,20 @@ mod tests {
         parameters.operator_keys.clear();
         admission.update_watermark(None, &parameters, TIME);
         assert_eq!(find_refusal(&mut admission, 0, 5, TIME.0), None);
+    }
+
+    #[test]
+    fn older_setpoint_with_a_higher_sequence_loses_while_sequences_are_ahead() {
+        let (parameters, sequence) = (build_manifest(0).parameters, TIME.0 * 2_000);
+        let mut admission = Admission::new(None, Instant(0));
+        admission.update_watermark(
+            Some(&build_setpoint(sequence, TIME.0 - 300)),
+            &parameters,
+            TIME,
+        );
+        let refusals = [700, 400]
+            .map(|age_ms| find_refusal(&mut admission, 9, sequence + 500, TIME.0 - age_ms));
+        assert_eq!(refusals, [Some(RefusalCode::StaleSequence), None]);
     }
 
     #[test]

@@ -11,7 +11,9 @@ mod shortfall;
 mod status;
 mod submission;
 
-pub use admission::{MAX_COMMAND_AGE, MAX_LIFETIME, SEQUENCE_STRIDE, Watermark};
+pub use admission::{
+    CONCURRENCY_WINDOW_MS, MAX_COMMAND_AGE, MAX_LIFETIME, SEQUENCE_STRIDE, Watermark,
+};
 pub use roster::{NEVER_MS, WatchdogTimeouts};
 pub use submission::compute_max_sequence;
 

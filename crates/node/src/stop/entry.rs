@@ -16,7 +16,8 @@ pub enum Claim {
     Attested,
     /// The order was in force in the fleet before the fleet knew of a removal of its key.
     Witnessed,
-    /// It has accepted the stop at this fleet time, while its clock was slow.
+    /// It has accepted the stop at this fleet time, while its clock was slow. Or it has accepted the stop
+    /// without knowing of a release that is dated ahead, until just before this time.
     AcceptedAt(FleetTime),
 }
 

@@ -18,7 +18,7 @@ pub fn decode_register(content: &[u8], parameters: &FleetParameters) -> Result<R
         Some(content) => postcard::from_bytes(content)?,
         None => Register {
             entries: vec![Entry::from_stored_order(postcard::from_bytes(content)?)],
-            undated_stop: None,
+            ..Register::default()
         },
     };
     ensure!(

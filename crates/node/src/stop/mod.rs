@@ -64,6 +64,29 @@ impl State {
         self.is_review_due = true;
     }
 
+    /// Returns whether the order is new to the register.
+    fn submit_order(&mut self, order: &Signed<StopOrder>) -> bool {
+        let is_held = |state: &Self| {
+            (state.register.entries.iter()).any(|entry| entry.order.value == order.value)
+        };
+        let was_held = is_held(self);
+        self.merge_entries(&[order.clone().into()]);
+        let is_new = !was_held && is_held(self);
+        if !order.value.state.is_stopped {
+            (self.register.undated_stop, self.register.unconfirmed_stop) = (None, None);
+        } else if is_new {
+            self.register.unconfirmed_stop = Some(order.clone());
+        }
+        is_new
+    }
+
+    fn correct_date(&mut self, mut stop: Entry, time: FleetTime, secret: &SecretKey) {
+        for claim in [Claim::Countersigned, Claim::AcceptedAt(time)] {
+            stop.endorse_order(claim, secret, &self.parameters);
+        }
+        self.merge_entries(&[stop]);
+    }
+
     /// Must follow a change of the keys.
     fn merge_peer_registers(&mut self) {
         self.merge_entries(&Vec::from_iter(self.peers.values().flatten().cloned()));
@@ -102,28 +125,20 @@ impl StopHandle {
 
     /// Adds an operator's order. The node acts on it when it next polls its services.
     pub fn merge_order(&self, order: Signed<StopOrder>) {
-        let mut state = self.lock_state();
-        if !order.value.state.is_stopped {
-            state.register.undated_stop = None;
-        }
-        state.merge_entries(&[order.into()]);
+        self.lock_state().submit_order(&order);
     }
 
     /// Adds a stop whose date only this gateway's wall clock has checked. If that date proves too early, the
     /// gateway corrects it, so that no older release ends the stop.
     pub fn merge_undated_stop(&self, stop: Signed<StopOrder>) {
         let mut state = self.lock_state();
-        let is_held = |state: &State| {
-            (state.register.entries.iter()).any(|entry| entry.order.value == stop.value)
-        };
-        let was_held = is_held(&state);
-        state.merge_entries(&[stop.clone().into()]);
-        if !was_held && is_held(&state) {
+        if state.submit_order(&stop) {
             state.register.undated_stop = Some((stop, None));
         }
     }
 
-    /// Must follow [`Self::merge_undated_stop`] at once, and then be repeated. Returns whether the services
+    /// Keeps older releases from ending the stop that this gateway has accepted. Must follow
+    /// [`Self::merge_undated_stop`] at once, and then be repeated. Returns whether the services
     /// must be polled.
     pub(crate) fn date_stop(
         &self,
@@ -132,27 +147,35 @@ impl StopHandle {
         mut read_clocks: impl FnMut() -> ClockReading,
     ) -> bool {
         let mut state = self.lock_state();
-        let Some((stop, reading)) = &mut state.register.undated_stop else {
-            return false;
-        };
-        let reading = *reading.get_or_insert_with(&mut read_clocks);
+        let State {
+            register,
+            parameters,
+            ..
+        } = &mut *state;
+        if let Some((_, reading)) = &mut register.undated_stop {
+            reading.get_or_insert_with(&mut read_clocks);
+        }
         let Some(time) = established_time else {
             return false;
         };
-        let Some(age_ms) = read_clocks().measure_ms_since(&reading) else {
-            state.register.undated_stop = None;
-            state.is_review_due = true;
-            return true;
+        let Some((stop, reading)) = register.undated_stop.take() else {
+            let was_pending = register.unconfirmed_stop.is_some();
+            let latest_time = FleetTime(time.0 + MAX_STOP_AGE_MS);
+            if let Some((stop, time)) = register.take_lost_stop(latest_time, parameters) {
+                state.correct_date(stop, time, secret);
+            }
+            let has_changed = was_pending && state.register.unconfirmed_stop.is_none();
+            state.is_review_due |= has_changed;
+            return has_changed;
         };
-        let accepted_at = FleetTime(time.0.saturating_sub(age_ms));
-        let lag_ms = accepted_at.0.saturating_sub(stop.value.issued_at.0);
-        let mut entry = Entry::from(stop.clone());
-        for claim in [Claim::Countersigned, Claim::AcceptedAt(accepted_at)] {
-            entry.endorse_order(claim, secret, &state.parameters);
+        state.is_review_due = true;
+        if let Some(age_ms) = reading.and_then(|reading| read_clocks().measure_ms_since(&reading)) {
+            let accepted_at = FleetTime(time.0.saturating_sub(age_ms));
+            let lag_ms = accepted_at.0.saturating_sub(stop.value.issued_at.0);
+            if lag_ms > MAX_STOP_AGE_MS + age_ms / DRIFT_DIVISOR {
+                state.correct_date(stop.into(), accepted_at, secret);
+            }
         }
-        state.register.undated_stop = None;
-        let is_slow = lag_ms > MAX_STOP_AGE_MS + age_ms / DRIFT_DIVISOR;
-        state.merge_entries(is_slow.then_some(entry).as_slice());
         true
     }
 
@@ -359,7 +382,9 @@ impl Service for StopService {
             }
             ServiceEvent::Round(report) if self.countersigner.is_some() => {
                 let mut state = self.handle.lock_state();
-                let is_current = report.is_manifest_current && report.site_count > 0;
+                let is_current = report.is_manifest_current
+                    && report.site_count > 0
+                    && !state.key_history.is_incomplete;
                 let has_most_sites =
                     is_current && report.site_count > state.parameters.site_count / 2;
                 state.is_review_due |= is_current && !self.has_current_manifest

@@ -3,7 +3,7 @@
 use super::entry::Entry;
 use nexbridge_protocol::ClockReading;
 use nexbridge_types::stop::KeyHistory;
-use nexbridge_types::{FleetParameters, Signed, StopOrder};
+use nexbridge_types::{FleetParameters, FleetTime, Signed, StopOrder};
 use serde::{Deserialize, Serialize};
 
 /// A register has one order, and more only after orders from wrong clocks or without a gateway majority.
@@ -14,6 +14,8 @@ pub struct Register {
     pub entries: Vec<Entry>,
     /// The newest stop that this gateway has accepted without the fleet time, and when. It is not sent.
     pub undated_stop: Option<(Signed<StopOrder>, Option<ClockReading>)>,
+    /// The newest stop that this gateway has accepted, until a gateway majority has it. It is not sent.
+    pub unconfirmed_stop: Option<Signed<StopOrder>>,
 }
 
 impl Register {
@@ -33,6 +35,27 @@ impl Register {
         let mut summary = latest?;
         summary.state.sequence = orders().map(|order| order.state.sequence).max()?;
         Some(summary)
+    }
+
+    /// Returns `unconfirmed_stop` with a date that outlasts its successors, if all of them are releases that are
+    /// dated after `latest_time`. Such a date is that of a stop from a fast clock, and shows no order.
+    pub fn take_lost_stop(
+        &mut self,
+        latest_time: FleetTime,
+        parameters: &FleetParameters,
+    ) -> Option<(Entry, FleetTime)> {
+        let stop = self.unconfirmed_stop.as_ref()?;
+        let held = (self.entries.iter()).find(|entry| entry.order.value == stop.value);
+        let entry = held.cloned().unwrap_or_else(|| stop.clone().into());
+        let successors = Vec::from_iter(self.find_successors(&entry).map(Entry::get_dated_order));
+        if held.is_some() && successors.is_empty() && !entry.has_gateway_majority(parameters) {
+            return None;
+        }
+        self.unconfirmed_stop = None;
+        let is_lost = (successors.iter())
+            .all(|order| !order.state.is_stopped && order.issued_at > latest_time);
+        let time = successors.iter().map(|order| order.issued_at).max()?;
+        is_lost.then_some((entry, FleetTime(time.0.saturating_add(1))))
     }
 
     /// Adds the authentic parts of `received`. [`Self::prune_entries`] must follow.

@@ -528,16 +528,74 @@ fn stop_at_a_gateway_with_a_slow_clock_yields_only_to_a_release_after_its_accept
     }
 }
 
-/// A known issue: the release has the date of a stop from a fast clock, and the later stop a correct one.
+/// The first release has the date of a stop from a fast clock. The second follows the new stop.
 #[test]
-#[should_panic(expected = "[false, false, false, false]")]
 fn stop_at_an_isolated_gateway_outlasts_an_older_release_that_is_dated_ahead() {
-    let mut mesh = Mesh::start(&[FIRST]);
-    mesh.submit_order(&ALL[1..], sign_order(&FIRST, true, 900, 900));
-    mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 901, 900));
-    mesh.submit_order(&[0], sign_order(&FIRST, true, 20, 20));
+    for is_released in [false, true] {
+        let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
+        mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 900, 900_000));
+        mesh.submit_order(&[0], sign_order(&FIRST, true, 20, 20_000));
+        let handle = mesh.0[0].service.handle.clone();
+        let date_stop = || handle.date_stop(Some(FleetTime(30_000)), &secret, || build_reading(0));
+        date_stop();
+        if is_released {
+            mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 901, 25_000));
+        }
+        mesh.connect_hosts(&ALL);
+        date_stop();
+        mesh.exchange_messages(&ALL);
+        mesh.assert_stopped(!is_released);
+    }
+}
+
+#[test]
+fn emptied_gateway_that_is_catching_up_certifies_no_release() {
+    let mut host = Host::start(0, &[FIRST, SECOND], None);
+    host.service
+        .handle
+        .lock_state()
+        .parameters
+        .gateway_keys
+        .truncate(1);
+    host.handle_event(ServiceEvent::OperatorKeyHistory(KeyHistory {
+        is_incomplete: true,
+        ..KeyHistory::default()
+    }));
+    host.handle_event(ServiceEvent::Round(RoundReport {
+        is_manifest_current: true,
+        site_count: 1,
+        ..RoundReport::default()
+    }));
+    host.submit_order(sign_order(&SECOND, false, 2, 2));
+    while host.service.poll_output(Instant(0)).is_some() {}
+    assert!(!host.service.published.entries[0].is_certified);
+}
+
+/// A known issue: until its round ends, the gateway cannot tell this from a removal that is not published yet.
+#[test]
+#[should_panic(expected = "[true, true, true, true]")]
+fn removed_key_stops_nothing_through_a_gateway_that_has_not_noticed_its_partition() {
+    let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    mesh.update_manifests(&ALL[1..], &[FIRST]);
+    mesh.submit_order(&[0], sign_order(&SECOND, true, 1, REMOVAL_TIME_MS + 1));
     mesh.connect_hosts(&ALL);
-    mesh.assert_stopped(true);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(false);
+}
+
+/// A known issue: moving the stop's date back would let one gateway void a stop.
+#[test]
+#[should_panic(expected = "[true, true, true, true]")]
+fn release_ends_an_earlier_stop_at_an_isolated_gateway_with_a_fast_clock() {
+    let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
+    let handle = mesh.0[0].service.handle.clone();
+    handle.merge_undated_stop(sign_order(&FIRST, true, 900, 900_000));
+    handle.date_stop(None, &secret, || build_reading(10_000));
+    mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 20, 20_000));
+    mesh.connect_hosts(&ALL);
+    handle.date_stop(Some(FleetTime(30_000)), &secret, || build_reading(30_000));
+    mesh.exchange_messages(&ALL);
+    mesh.assert_stopped(false);
 }
 
 /// A known issue: the removal has no time, so the attestation may be that of a release from before it.
