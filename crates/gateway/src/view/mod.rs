@@ -303,14 +303,15 @@ impl FleetView {
         if (self.setpoint.as_ref()).is_none_or(|(newest, end)| *newest != setpoint || now >= *end) {
             let (rating, time) = (self.parameters.total_rating, self.get_fleet_time(now));
             (self.admission).admit_setpoint(&setpoint, rating, now, time)?;
-            node.submit_setpoint(now, signed).map_err(|error| {
-                let code = match error {
-                    SetpointError::OutOfRange => RefusalCode::InvalidRequest,
-                    SetpointError::Stale { .. } => RefusalCode::StaleSequence,
-                    _ => RefusalCode::Forbidden,
-                };
-                Refusal::new(code, error.to_string())
-            })?;
+            node.submit_setpoint_at(now, Some(time), signed)
+                .map_err(|error| {
+                    let code = match error {
+                        SetpointError::OutOfRange => RefusalCode::InvalidRequest,
+                        SetpointError::Stale { .. } => RefusalCode::StaleSequence,
+                        _ => RefusalCode::Forbidden,
+                    };
+                    Refusal::new(code, error.to_string())
+                })?;
             self.synchronize_node(now, node, wall_time);
         }
         let lifetime = (self.setpoint.as_ref()).map_or(Duration::ZERO, |(_, end)| *end - now);
