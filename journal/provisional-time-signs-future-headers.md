@@ -7,9 +7,10 @@ ended, and every site saved those without energy.
 
 **Cause.** The leader ended intervals by any fleet time, also one that only the gateways' own clocks supported.
 
-**Fix.** The log records when the fleet first has an established time. After that, no header is issued under a provisional one.
+**Fix.** Once the log has receipts of most sites, no header is issued under a provisional time.
 Requiring it from the start would stop settlement in a fleet in which most enrolled sites have never run. Power samples from
-before a corrected provisional time are discarded.
+before a corrected provisional time are discarded. A first version recorded the first established time in the log instead. A model
+tester showed that this left a log of 0.2.0 unprotected, and that the node did not yet pass the flag to its services.
 
 **Test.** `rebooted_gateways_end_no_interval_under_a_provisional_time` and
 `fleet_that_has_never_had_most_of_its_sites_saves_under_a_provisional_time`.

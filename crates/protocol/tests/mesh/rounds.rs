@@ -196,3 +196,19 @@ fn dispatch_continues_while_a_site_crashes_in_every_epoch() {
     }
     network.assert_power([0, 1, 2, 4, 5], 600_000);
 }
+
+#[test]
+fn services_learn_whether_the_fleet_time_is_provisional() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    let get_flag = |network: &Network| Some(network.hosts[6].observer.round?.is_time_provisional);
+    network.partition(&[0, 6]);
+    for index in 0..7 {
+        network.machines[index] = Default::default();
+        network.hosts[index] = network.start_host(index);
+    }
+    network.run_for(40.0);
+    assert_eq!(get_flag(&network), Some(true));
+    network.blocked.clear();
+    network.run_for(10.0);
+    assert_eq!(get_flag(&network), Some(false));
+}

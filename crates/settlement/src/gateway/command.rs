@@ -44,8 +44,6 @@ pub(super) enum Command {
     },
     /// An entry site has stored the list with this sequence.
     Admission(u64),
-    /// The fleet has had an established time. From here on, no header is issued under a provisional one.
-    EstablishTime,
 }
 
 /// What reaches the log from a site.

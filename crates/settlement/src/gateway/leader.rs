@@ -205,12 +205,9 @@ impl Leader {
                 weight_revision,
             }));
         };
-        if !view.book.has_established_time && !delivery.is_time_provisional {
-            return Ok(Some(Command::EstablishTime));
-        }
-        if current_interval > Some(cursor.interval)
-            && !view.book.awaits_time(delivery.is_time_provisional)
-        {
+        let awaits_time =
+            delivery.is_time_provisional && view.book.has_had_most_sites(view.manifest);
+        if current_interval > Some(cursor.interval) && !awaits_time {
             return Ok(Some(Command::Header(build_header(view, cursor, delivery)?)));
         }
         if let Some(command) = view.attendance.build_command(now, &view.book.exclusions) {

@@ -59,7 +59,6 @@ pub(super) const UNRETURNED_SEQUENCES: Table<Option<Sequence>> = Table(15, Phant
 /// By the awaited site, which the row repeats, and the receipt's site.
 pub(super) const DEFERRED_RECEIPTS: Table<(NodeId, TimelyReceipt)> = Table(16, PhantomData);
 pub(super) const EXCLUSIONS: Table<Exclusions> = Table(17, PhantomData);
-pub(super) const HAS_ESTABLISHED_TIME: Table<bool> = Table(18, PhantomData);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Progress {

@@ -312,6 +312,7 @@ fn rebooted_gateways_end_no_interval_under_a_provisional_time() {
 fn fleet_that_has_never_had_most_of_its_sites_saves_under_a_provisional_time() {
     let mut fleet = Fleet::new(34);
     fleet.provisional_lead_s = Some(0);
+    (6..SITE_COUNT).for_each(|id| fleet.set_isolated(NodeId(id), true));
     fleet.run_for(2 * INTERVAL_S + 18);
     fleet.assert_settled();
 }

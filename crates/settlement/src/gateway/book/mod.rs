@@ -13,8 +13,8 @@ pub(super) use exclusions::{ExclusionList, ExclusionReplica, Exclusions};
 use super::command::{Command, Item, Location};
 use super::store::Store;
 use super::tables::{
-    Cursor, EXCLUSIONS, FIRST_NEW_INTERVAL, HAS_ESTABLISHED_TIME, HEADERS, PERIODS, PROGRESS,
-    Progress, TIMELY_RECEIPTS, TimelyReceipt,
+    CHAINS, Cursor, EXCLUSIONS, FIRST_NEW_INTERVAL, HEADERS, PERIODS, PROGRESS, Progress,
+    TIMELY_RECEIPTS, TimelyReceipt,
 };
 use crate::{Acknowledgement, Header, Interval};
 use nexbridge_log::Position;
@@ -38,8 +38,8 @@ pub(super) struct Book {
     first_new_interval: Option<Interval>,
     /// A copy of `EXCLUSIONS`.
     pub exclusions: Exclusions,
-    /// A copy of `HAS_ESTABLISHED_TIME`.
-    pub has_established_time: bool,
+    /// The number of rows in `CHAINS`.
+    chain_count: usize,
     /// For the caller to take.
     pub decisions: Vec<Decision>,
 }
@@ -54,7 +54,7 @@ impl Book {
                 .collect(),
             first_new_interval: FIRST_NEW_INTERVAL.get(store, [0; 2])?,
             exclusions: EXCLUSIONS.get(store, [0; 2])?.unwrap_or_default(),
-            has_established_time: HAS_ESTABLISHED_TIME.get(store, [0; 2])?.unwrap_or(false),
+            chain_count: CHAINS.scan_all(store)?.len(),
             decisions: Vec::new(),
         })
     }
@@ -67,9 +67,9 @@ impl Book {
             .is_none_or(|cursor| cursor.weight_revision <= manifest.parameters.revision)
     }
 
-    /// Whether headers must wait. A fleet that has never had most of its sites has only a provisional time.
-    pub fn awaits_time(&self, is_time_provisional: bool) -> bool {
-        self.has_established_time && is_time_provisional
+    /// Whether most sites have run. Otherwise the fleet time can only be provisional.
+    pub fn has_had_most_sites(&self, manifest: &Manifest) -> bool {
+        2 * self.chain_count > manifest.parameters.site_count as usize
     }
 
     /// Applies the entry after `progress.applied`. `command` is `None` for one of Raft's own entries.
@@ -104,10 +104,6 @@ impl Book {
                 self.exclude_sites(store, sites, entry_sites)?
             }
             Some(Command::Admission(sequence)) => self.admit_sites(store, sequence)?,
-            Some(Command::EstablishTime) => {
-                self.has_established_time = true;
-                HAS_ESTABLISHED_TIME.put(store, [0; 2], &true)?
-            }
             Some(Command::Items(items)) => {
                 for (item_index, item) in items.iter().enumerate() {
                     let location = Location {

@@ -81,7 +81,7 @@ impl Book {
                 .try_into()
                 .expect("a valid manifest limits capacities to 10^9 kWh"),
         };
-        insert_receipt(
+        self.insert_receipt(
             store,
             &ReceiptRow {
                 location,
@@ -128,40 +128,45 @@ impl Book {
             .or(self.progress.cursor)
             .expect("receipts are accepted only after the start"))
     }
-}
 
-/// Stores `row`, and updates the rows that refer to a site's newest receipts.
-pub(super) fn insert_receipt(store: &mut impl Store, row: &ReceiptRow) -> io::Result<()> {
-    let Acknowledgement {
-        site,
-        sequence,
-        period,
-        ..
-    } = row.acknowledgement;
-    RECEIPTS.put(store, [sequence, site.0], row)?;
-    if PERIOD_RECEIPTS
-        .get(store, [period, site.0])?
-        .is_none_or(|(_, newest)| newest < sequence)
-    {
-        PERIOD_RECEIPTS.put(store, [period, site.0], &(site, sequence))?;
+    /// Stores `row`, and updates the rows that refer to a site's newest receipts.
+    pub(super) fn insert_receipt(
+        &mut self,
+        store: &mut impl Store,
+        row: &ReceiptRow,
+    ) -> io::Result<()> {
+        let Acknowledgement {
+            site,
+            sequence,
+            period,
+            ..
+        } = row.acknowledgement;
+        RECEIPTS.put(store, [sequence, site.0], row)?;
+        if PERIOD_RECEIPTS
+            .get(store, [period, site.0])?
+            .is_none_or(|(_, newest)| newest < sequence)
+        {
+            PERIOD_RECEIPTS.put(store, [period, site.0], &(site, sequence))?;
+        }
+        let previous = CHAINS.get(store, [site.0, 0])?;
+        self.chain_count += usize::from(previous.is_none());
+        let mut chain = previous.unwrap_or(Chain {
+            last_sequence: 0,
+            missing_sequence: Some(0),
+        });
+        if sequence
+            > chain
+                .last_sequence
+                .saturating_add(u32::from(previous.is_some()))
+        {
+            chain.missing_sequence = Some(sequence - 1);
+        }
+        chain.last_sequence = chain.last_sequence.max(sequence);
+        while let Some(missing) = chain.missing_sequence
+            && RECEIPTS.get(store, [missing, site.0])?.is_some()
+        {
+            chain.missing_sequence = missing.checked_sub(1);
+        }
+        CHAINS.put(store, [site.0, 0], &chain)
     }
-    let previous = CHAINS.get(store, [site.0, 0])?;
-    let mut chain = previous.unwrap_or(Chain {
-        last_sequence: 0,
-        missing_sequence: Some(0),
-    });
-    if sequence
-        > chain
-            .last_sequence
-            .saturating_add(u32::from(previous.is_some()))
-    {
-        chain.missing_sequence = Some(sequence - 1);
-    }
-    chain.last_sequence = chain.last_sequence.max(sequence);
-    while let Some(missing) = chain.missing_sequence
-        && RECEIPTS.get(store, [missing, site.0])?.is_some()
-    {
-        chain.missing_sequence = missing.checked_sub(1);
-    }
-    CHAINS.put(store, [site.0, 0], &chain)
 }

@@ -1,6 +1,5 @@
 //! Rebuilds the rows from what the sites hold, after the loss of a majority of the gateways' disks.
 
-use super::receipts::insert_receipt;
 use super::{Book, Decision};
 use crate::gateway::command::Location;
 use crate::gateway::store::Store;
@@ -56,7 +55,7 @@ impl Book {
         receipt: &Receipt,
         acknowledgement: &Acknowledgement,
     ) -> io::Result<()> {
-        insert_receipt(
+        self.insert_receipt(
             store,
             &ReceiptRow {
                 location,

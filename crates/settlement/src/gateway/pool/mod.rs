@@ -235,7 +235,8 @@ impl<S: Store> Pool<S> {
                 .all(|voters| is_quorum(responsive_gateways, *voters, retired)),
             log: self.replica.get_state(now),
             has_lost_data: self.has_lost_data(),
-            awaits_time: self.book.awaits_time(self.delivery.is_time_provisional),
+            awaits_time: self.delivery.is_time_provisional
+                && self.book.has_had_most_sites(&self.manifest),
             is_restoring: self.book.progress.is_restoring,
             next_interval: self.book.progress.cursor.map(|cursor| cursor.interval),
             is_current: self.is_recently_current(now),
