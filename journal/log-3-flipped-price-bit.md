@@ -15,8 +15,10 @@ an absent key. That finds a flipped key, but not a lowered cell count in a page 
 now names the next key under its checksum, so only an intact row can prove an absence. `PRAGMA quick_check` at each start
 was rejected: it reads the whole index, and misses later damage. A store of 0.2.0 gets both columns when it is first opened.
 
-A damaged store is renamed. The rows follow from the log, so the gateway keeps the log's state, its intact commands and
+The rows follow from the log, so the gateway keeps the log's state, its intact commands and
 its archives, and replays them. A sole gateway therefore survives a damaged row. If that copy fails too, it starts empty.
+A model tester showed that a first version still lost the log if the archive was a mount point, the disk was full, or the
+state's own row was damaged. The new file now replaces the old one only when it is complete, and the state is stored twice.
 
 ## Test
 

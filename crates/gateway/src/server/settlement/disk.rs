@@ -19,7 +19,6 @@ use std::ops::Range;
 use std::path::Path;
 
 const DATABASE_NAME: &str = "pool.sqlite";
-const ARCHIVE_NAME: &str = "archive";
 /// The keys of the pool are longer than these two.
 const STATE_KEY: &[u8] = b"";
 const WITNESS_KEY_ROW: &[u8] = b"\xFF";
@@ -33,7 +32,8 @@ const SCHEMA: &str = "
     PRAGMA synchronous = FULL;
     PRAGMA cache_size = -65536;
     CREATE TABLE IF NOT EXISTS commands (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);
-    CREATE TABLE IF NOT EXISTS archives (period INTEGER PRIMARY KEY, last_index INTEGER NOT NULL);";
+    CREATE TABLE IF NOT EXISTS archives (period INTEGER PRIMARY KEY, last_index INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS state_copy (id INTEGER PRIMARY KEY, content BLOB NOT NULL);";
 
 /// Corruption becomes [`io::ErrorKind::InvalidData`].
 pub(super) fn convert_error(error: rusqlite::Error) -> io::Error {
@@ -79,7 +79,7 @@ impl DiskStore {
         File::open(nexbridge_fleet::files::get_parent_directory(directory))?.sync_all()?;
         Ok(Self {
             connection,
-            archive: Archive::new(directory.join(ARCHIVE_NAME)),
+            archive: Archive::new(directory.join("archive")),
             witness: None,
             is_current: false,
             uncommitted_state: None,
@@ -151,6 +151,11 @@ impl Storage for DiskStore {
     fn write_state(&mut self, state: &DurableState) -> io::Result<()> {
         let state = encode(state);
         self.put(STATE_KEY, &state)?;
+        // Without the state, no command could be salvaged.
+        (self.connection)
+            .prepare_cached("INSERT OR REPLACE INTO state_copy VALUES (0, ?1)")
+            .and_then(|mut statement| statement.execute([append_checksum(0, &state)]))
+            .map_err(convert_error)?;
         self.uncommitted_state = Some(state);
         Ok(())
     }

@@ -99,7 +99,7 @@ impl Worker {
             }
             if error.kind() == io::ErrorKind::InvalidData
                 && replacement_count < MAX_REPLACEMENT_COUNT
-                && self.replace_directory(replacement_count == 0)
+                && self.replace_store(replacement_count == 0)
             {
                 replacement_time = read_clock();
                 replacement_count += 1;
@@ -115,25 +115,38 @@ impl Worker {
         }
     }
 
-    /// The corrupt files remain for a diagnosis. Returns `false` if they cannot be renamed.
-    fn replace_directory(&self, keeps_log: bool) -> bool {
-        let path = self
-            .directory
-            .with_extension(format!("corrupt-{}", read_wall_clock(None).0));
-        if let Err(error) = fs::rename(&self.directory, &path) {
-            log::error!("cannot rename {}: {error}", self.directory.display());
-            return false;
+    /// The corrupt files remain for a diagnosis. Returns `false` if they are still in use.
+    fn replace_store(&self, keeps_log: bool) -> bool {
+        let suffix = format!("corrupt-{}", read_wall_clock(None).0);
+        let corrupt_name = format!("pool.{suffix}.sqlite");
+        match keeps_log.then(|| salvage_log(&self.directory, &corrupt_name)) {
+            Some(Ok(())) => {
+                log::warn!(
+                    "the corrupt file is now {corrupt_name}; replaying its intact log entries"
+                );
+                return true;
+            }
+            Some(Err(error)) if error.kind() != io::ErrorKind::InvalidData => {
+                let message = format!(
+                    "cannot copy the log out of the corrupt store in {}: {error}",
+                    self.directory.display()
+                );
+                log::error!("{message}");
+                self.set_status(Err(message));
+                return false;
+            }
+            _ => {}
         }
-        let next_action = match keeps_log.then(|| salvage_log(&path, &self.directory)) {
-            Some(Ok(())) => "replaying their intact log entries".into(),
-            Some(Err(error)) => format!("fetching the log from the other gateways ({error})"),
-            None => "fetching the log from the other gateways".into(),
-        };
-        log::warn!(
-            "the corrupt files are now in {}; {next_action}",
-            path.display()
-        );
-        true
+        let path = self.directory.with_extension(suffix);
+        let outcome = fs::rename(&self.directory, &path);
+        match &outcome {
+            Ok(()) => log::warn!(
+                "the corrupt files are now in {}; fetching the log from the other gateways",
+                path.display()
+            ),
+            Err(error) => log::error!("cannot rename {}: {error}", self.directory.display()),
+        }
+        outcome.is_ok()
     }
 
     fn get_manifest(&self) -> Arc<Manifest> {

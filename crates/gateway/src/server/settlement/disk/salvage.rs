@@ -1,12 +1,13 @@
 //! Takes the log out of a corrupt `pool.sqlite`. The pool then derives its rows from the log again.
 
 use super::super::archive::find_command;
+use super::super::checksum::verify_command;
 use super::super::rows::read_values;
-use super::{ARCHIVE_NAME, DATABASE_NAME, DiskStore, STATE_KEY, convert_error};
+use super::{DATABASE_NAME, DiskStore, STATE_KEY, convert_error};
 use nexbridge_log::{DurableState, Storage};
 use nexbridge_settlement::gateway::Store;
 use nexbridge_settlement::{Period, decode};
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::Connection;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
@@ -14,27 +15,54 @@ use std::path::Path;
 /// Bounds the length of the write-ahead log.
 const COMMIT_ENTRY_COUNT: u64 = 256;
 
-/// Creates a store in `directory` with the intact commands and the archive of `corrupt_directory`.
-/// After an error, that store has no log.
+/// Replaces the database in `directory` with one that has its intact commands, and keeps the old one as
+/// `corrupt_name`. An error replaces nothing. It is `InvalidData` if the log itself is lost.
 pub(in crate::server::settlement) fn salvage_log(
-    corrupt_directory: &Path,
     directory: &Path,
+    corrupt_name: &str,
 ) -> io::Result<()> {
-    let source = Connection::open_with_flags(
-        corrupt_directory.join(DATABASE_NAME),
-        OpenFlags::SQLITE_OPEN_READ_WRITE,
-    )
-    .map_err(convert_error)?;
+    let (path, new_directory) = (directory.join(DATABASE_NAME), directory.join("salvage"));
+    if new_directory.exists() {
+        fs::remove_dir_all(&new_directory)?;
+    }
+    let outcome = copy_log(&path, &new_directory).and_then(|()| {
+        fs::hard_link(&path, directory.join(corrupt_name))?;
+        // SQLite would apply it to the new file.
+        let journal_path = directory.join(format!("{DATABASE_NAME}-wal"));
+        if journal_path.exists() {
+            fs::rename(journal_path, directory.join(format!("{corrupt_name}-wal")))?;
+        }
+        File::open(directory)?.sync_all()?;
+        fs::rename(new_directory.join(DATABASE_NAME), &path)?;
+        File::open(directory)?.sync_all()
+    });
+    // The next attempt removes whatever remains.
+    let _ = fs::remove_dir_all(new_directory);
+    outcome
+}
+
+fn read_state(source: &Connection) -> io::Result<DurableState> {
+    let read_copy = || {
+        let content = source.query_row("SELECT content FROM state_copy", [], |row| row.get(0));
+        verify_command(0, content.map_err(convert_error)?)
+    };
+    let bytes = match read_values(source, STATE_KEY..&[0], 1) {
+        Ok(mut values) => values.pop().unwrap_or_default(),
+        Err(_) => read_copy()?,
+    };
+    decode(&bytes).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it has no log"))
+}
+
+fn copy_log(path: &Path, new_directory: &Path) -> io::Result<()> {
+    let source = Connection::open(path).map_err(convert_error)?;
     (source.execute_batch("PRAGMA locking_mode = EXCLUSIVE")).map_err(convert_error)?;
-    let state: DurableState = (read_values(&source, STATE_KEY..&[0], 1)?.pop())
-        .and_then(|bytes| decode(&bytes))
-        .ok_or_else(|| io::Error::other("it has no log"))?;
+    let state = read_state(&source)?;
     let boundaries: Vec<(Period, i64)> = source
         .prepare("SELECT period, last_index FROM archives")
         .and_then(|mut statement| statement.query_map([], |row| row.try_into())?.collect())
         .map_err(convert_error)?;
 
-    let mut store = DiskStore::open(directory)?;
+    let mut store = DiskStore::open(new_directory)?;
     for index in 1..=state.get_outline().get_last_position().index {
         if let Some(command) = find_command(&source, index) {
             store.write_command(index, &command)?;
@@ -43,11 +71,6 @@ pub(in crate::server::settlement) fn salvage_log(
             store.commit()?;
         }
     }
-    let archive_path = corrupt_directory.join(ARCHIVE_NAME);
-    if archive_path.symlink_metadata().is_ok() {
-        fs::rename(archive_path, directory.join(ARCHIVE_NAME))?;
-        File::open(directory)?.sync_all()?;
-    }
     for boundary in boundaries {
         store
             .begin_transaction()?
@@ -55,5 +78,10 @@ pub(in crate::server::settlement) fn salvage_log(
             .map_err(convert_error)?;
     }
     store.write_state(&state)?;
-    store.commit()
+    store.commit()?;
+    // Unlike closing the connection, this reports a failure to empty the write-ahead log.
+    (store
+        .connection
+        .execute_batch("PRAGMA journal_mode = DELETE"))
+    .map_err(convert_error)
 }

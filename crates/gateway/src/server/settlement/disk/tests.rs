@@ -197,20 +197,24 @@ fn no_archive_is_written_below_the_mount_point_of_the_earlier_ones() {
 #[test]
 fn salvaged_store_keeps_the_intact_commands_and_no_row() {
     let directory = tempfile::tempdir().unwrap();
-    let [corrupt_path, path] = ["corrupt", "new"].map(|name| directory.path().join(name));
-    let mut store = fill_store(&corrupt_path, 50);
+    let path = directory.path();
+    let mut store = fill_store(path, 50);
     // The term, the last index, no markers, no incarnations and `is_recovered`.
     let state: DurableState = decode(&encode(&(2_u64, 400_u64, 0_u8, 0_u8, true))).unwrap();
     store.write_state(&state).unwrap();
     store.put(&[1], &[1]).unwrap();
     store.commit().unwrap();
-    let damage = "UPDATE pool_rows SET value = x'02' WHERE key = x'01';
+    let damage = "UPDATE pool_rows SET value = x'02';
         UPDATE commands SET content = zeroblob(108) WHERE log_index = 350";
     store.connection.execute_batch(damage).unwrap();
     drop(store);
 
-    salvage_log(&corrupt_path, &path).unwrap();
-    let mut store = DiskStore::open(&path).unwrap();
+    // A failure of the disk must leave the log for the next attempt.
+    let error = salvage_log(path, "missing/corrupt.sqlite").unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::NotFound);
+    salvage_log(path, "corrupt.sqlite").unwrap();
+    assert!(path.join("corrupt.sqlite").exists());
+    let mut store = DiskStore::open(path).unwrap();
     assert_eq!(store.read_state().unwrap(), state);
     assert_eq!(store.get(&[1]).unwrap(), None);
     assert_eq!(find_damage(&store, 350).unwrap().file_indexes, 350..351);
@@ -334,8 +338,8 @@ fn lowered_cell_count_of_a_page_is_detected() {
     drop(store);
     let path = directory.path().join("pool.sqlite");
     let mut content = fs::read(&path).unwrap();
-    // `pool_rows` is the fourth page, and its count ends at offset 4. It includes the state's row.
-    assert_eq!(std::mem::replace(&mut content[3 * 4096 + 4], 3), 4);
+    // `pool_rows` is the fifth page, and its count ends at offset 4. It includes the state's row.
+    assert_eq!(std::mem::replace(&mut content[4 * 4096 + 4], 3), 4);
     fs::write(&path, content).unwrap();
     let row = DiskStore::open(directory.path()).and_then(|store| store.get(&[3]));
     assert!(!matches!(row, Ok(None)), "a row has vanished");
@@ -362,7 +366,7 @@ fn flipped_bit_in_a_page_header_changes_no_result() {
     let intact = fs::read(&path).unwrap();
     let mut error_count = 0;
     // The header and the first cell pointers of each page of `pool_rows`.
-    for page_offset in (3 * 4096..intact.len()).step_by(4096) {
+    for page_offset in (4 * 4096..intact.len()).step_by(4096) {
         for bit_index in 0..16 * 8 {
             let mut content = intact.clone();
             content[page_offset + bit_index / 8] ^= 1 << (bit_index % 8);
