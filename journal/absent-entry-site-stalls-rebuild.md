@@ -13,6 +13,9 @@ list, with the newest header and prices at that time. A returning site is served
 without it. A rebuild awaits all entry sites outside the newest list that it has found, so it finds any later one. The list also
 names all entry sites, so the successors of lost gateways await them too.
 
+A model tester showed that this stopped all saving if the other entry sites were down when the excluded one returned. Half of its own
+neighbors can now store the list instead, and a rebuild skips an excluded site only once most of those have reported.
+
 | Alternative | Why not |
 |---|---|
 | Issue a header only once most entry sites have stored it | A site that reaches the gateways alone could not save |
@@ -23,8 +26,8 @@ A site that vanishes less than 5 s before the gateways, or after them, still sta
 same state as if it had saved one more interval alone with the gateways.
 
 **Test.** `rebuild_does_not_wait_for_an_entry_site_that_was_absent_before_the_loss`,
-`successors_of_all_gateways_wait_for_a_former_entry_site` and
+`neighbors_admit_an_excluded_entry_site_while_all_others_are_down`, `successors_of_all_gateways_wait_for_a_former_entry_site` and
 `excluded_entry_site_gets_no_header_until_another_knows_of_its_return`.
 
-**Cost.** Two log entries, and a write at each entry site, per absence. If only excluded sites reach the gateways, they wait for
-another entry site. So at most a quarter are excluded, and at most half of one gateway's.
+**Cost.** Two log entries, and a write at each entry site, per absence. An excluded site that reaches neither another entry site nor half of its
+neighbors waits for them. At most a quarter are excluded, and at most half of one gateway's.

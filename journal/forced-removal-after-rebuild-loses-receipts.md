@@ -8,11 +8,11 @@ member's receipts were also lost if all gateways were replaced.
 **Cause.** Entry sites stored only the receipts of sites that were already retiring, and returned them only to a neighboring gateway.
 New gateways have other entry sites.
 
-**Fix.** Two entry sites per gateway store every member's last receipt of each period. A rebuilt log fetches those of the sites that
+**Fix.** Two entry sites per gateway store every member's last receipt of each period, also if the member has not finished it. A rebuilt log fetches those of the sites that
 have not reported, are retired, or have lost them too and would file those periods again. A site without a link to a gateway sends its replicas through the mesh. Copies at all entry sites
 would fill their 40,000 files in ten months at 4,000 sites.
 
-**Test.** `ended_period_keeps_the_receipt_of_a_site_that_is_absent_and_then_removed`,
+**Test.** `ended_period_keeps_the_receipt_of_a_site_that_is_absent_and_then_removed`, `ended_period_keeps_the_receipt_of_a_site_that_has_not_finished_it`,
 `site_that_loses_its_disk_with_the_gateways_continues_after_its_last_ended_period` and
 `former_entry_sites_return_the_receipts_of_a_retired_site`.
 

@@ -1,6 +1,6 @@
 //! The commands in the log. They are stored for good, so variants may only be appended.
 
-use super::book::ExclusionList;
+use super::book::{ExcludedSites, ExclusionList};
 use super::prices::PriceList;
 use crate::{Acknowledgement, Commitment, Header, Interval, Receipt, Sequence, decode};
 use nexbridge_log::Storage;
@@ -39,10 +39,10 @@ pub(super) enum Command {
     },
     /// Replaces the list of the excluded entry sites.
     Exclusion {
-        sites: BTreeSet<NodeId>,
+        sites: ExcludedSites,
         entry_sites: BTreeSet<NodeId>,
     },
-    /// An entry site has stored the list with this sequence.
+    /// A rebuild would find the list with this sequence.
     Admission(u64),
 }
 

@@ -49,7 +49,7 @@ impl Delivery {
             integrated_until: schedule.origin,
             integrals: BTreeMap::new(),
             reachable_site_count: 0,
-            is_time_provisional: true,
+            is_time_provisional: false,
         }
     }
 

@@ -69,7 +69,10 @@ impl Links {
         if !self.blocked_sites.contains(&peer)
             || matches!(
                 message,
-                Message::EvidenceRequest | Message::Beacon(_) | Message::Distance(UNREACHABLE)
+                Message::EvidenceRequest
+                    | Message::WitnessRequest(_)
+                    | Message::Beacon(_)
+                    | Message::Distance(UNREACHABLE)
             )
         {
             self.outputs.push(message.build_output(peer));

@@ -40,6 +40,7 @@ mod store;
 mod tables;
 mod tunnels;
 
+pub(crate) use book::is_genuine_exclusion_replica;
 pub use nexbridge_log::{Membership, is_quorum};
 pub use pool::{Pool, PoolStatus, build_withdrawal};
 pub use prices::{MAX_PRICE_CHANGE_COUNT, PriceChange, PriceError, PriceList, PriceOutcome};

@@ -44,6 +44,8 @@ pub(super) struct ReceiptReplicas {
     /// Includes the retiring ones.
     retired_sites: BTreeSet<NodeId>,
     comparisons: BTreeMap<NodeId, Comparison>,
+    /// The first period with an interval whose deadline has not passed.
+    open_period: Period,
 }
 
 impl ReceiptReplicas {
@@ -67,6 +69,13 @@ impl ReceiptReplicas {
                 let first_site = comparison.unsent.entry(period).or_insert(site);
                 *first_site = site.min(*first_site);
             }
+        }
+    }
+
+    /// In an earlier period, the newest receipt of a member that is absent counts as its last.
+    pub fn set_open_period(&mut self, open_period: Period) {
+        for period in std::mem::replace(&mut self.open_period, open_period)..open_period {
+            self.handle_decided(NodeId(0), period, true);
         }
     }
 
@@ -152,7 +161,7 @@ impl ReceiptReplicas {
         let key = LogReplicaKey::Receipt(site, period);
         let sequence = row.acknowledgement.sequence.into();
         if inventory.get(&key) >= Some(&sequence)
-            || !(is_retired || ends_period(certifier.store, &row)?)
+            || !(is_retired || period < self.open_period || ends_period(certifier.store, &row)?)
         {
             return Ok(None);
         }

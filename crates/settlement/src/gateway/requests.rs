@@ -1,6 +1,6 @@
 //! Answers the sites' requests, and holds those whose answer has to wait for the log.
 
-use super::book::{Book, ExclusionReplica};
+use super::book::{Book, verify_exclusion_replica};
 use super::certificates::Certifier;
 use super::inbox::Inbox;
 use super::links::{Links, PeerMessage};
@@ -14,7 +14,7 @@ use crate::{
     AcknowledgedReceipt, Acknowledgement, Certified, GatewayKeys, Header, Sequence, decode,
 };
 use nexbridge_log::Replica;
-use nexbridge_types::{Instant, Manifest, NodeId, Signed};
+use nexbridge_types::{Instant, Manifest, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
@@ -226,21 +226,13 @@ pub(super) fn restore_exclusion_list(
     replica: &LogReplica,
 ) -> bool {
     let manifest = context.manifest;
-    let Some(signed) = decode::<Signed<ExclusionReplica>>(&replica.body) else {
+    if replica.sequence <= context.book.exclusions.list.sequence {
         return false;
-    };
-    let is_newer = signed.value.list.sequence > context.book.exclusions.list.sequence
-        && signed.value.fleet_id == manifest.parameters.fleet_id
-        && (GatewayKeys::list_history(manifest)
-            .iter()
-            .flat_map(|keys| &keys.0))
-        .any(|(_, key)| signed.is_signed_by(key));
-    if is_newer {
-        context
-            .inbox
-            .push_exclusion_list(manifest, signed.value.list);
     }
-    is_newer
+    let key_history = GatewayKeys::list_history(manifest);
+    let list = verify_exclusion_replica(replica, manifest.parameters.fleet_id, &key_history);
+    list.map(|list| context.inbox.push_exclusion_list(manifest, list))
+        .is_some()
 }
 
 /// Returns whether `restored` is genuine.

@@ -13,7 +13,7 @@ pub(crate) const MAX_REPLICA_COUNT: usize = 40_000;
 pub enum LogReplicaKey {
     /// The published prices, as a list that a gateway has signed.
     Prices,
-    /// The newest acknowledged receipt of a site in one period: the period's last, or a retired site's.
+    /// The newest acknowledged receipt of a site in one period, once the period has ended or the site retires.
     Receipt(NodeId, Period),
     /// The entry sites that a rebuild need not await, as a list that a gateway has signed.
     Exclusions,

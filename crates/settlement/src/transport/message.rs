@@ -55,6 +55,13 @@ pub(crate) enum Message {
         acknowledgement: Option<Certified<Acknowledgement>>,
         inventory: Inventory,
     },
+    /// An exclusion list that a returning entry site stores, and has its neighbors store.
+    WitnessRequest(LogReplica),
+    /// The list that such a neighbor has stored. The entry site passes it on to its gateways.
+    Witness {
+        site: NodeId,
+        sequence: u64,
+    },
     /// Every site floods it.
     Beacon(Signed<Beacon>),
     /// From one gateway to another, along the route of that one's beacons.

@@ -9,6 +9,7 @@ use super::message::{
 };
 use super::relay::Relay;
 use super::routes::Routes;
+use crate::gateway::is_genuine_exclusion_replica;
 use crate::{
     AcknowledgedReceipt, Acknowledgement, Certified, FleetId, GatewayKeys, Header, Interval,
     Receipt, Sequence, decode, encode,
@@ -376,6 +377,12 @@ impl Uplink {
                 self.report_history(now);
             }
             Message::ReplicasStored(_) | Message::Evidence { .. } => {}
+            Message::WitnessRequest(replica) => self.handle_witness_request(peer, replica),
+            Message::Witness { site, .. } if site != peer => {}
+            Message::Witness { .. } => {
+                let gateways = (self.routes.iterate_up_peers()).filter(|other| other.is_gateway());
+                (self.outputs).extend(gateways.map(|gateway| message.build_output(gateway)));
+            }
             Message::Beacon(ref beacon) => {
                 let signers = (self.fleet_id, &self.gateway_keys);
                 if (self.gateway_routes).accept_beacon(now, peer, beacon, signers) {
@@ -421,6 +428,29 @@ impl Uplink {
                     .push_back(Message::Reply { id, body }.build_output(source)),
                 None => self.handle_reply(now, id, &body),
             },
+        }
+    }
+
+    /// The gateway repeats the request, and a later answer has the list that this one brings.
+    fn handle_witness_request(&mut self, peer: NodeId, replica: LogReplica) {
+        if !is_genuine_exclusion_replica(&replica, self.fleet_id, &self.gateway_keys) {
+            return;
+        }
+        if peer.is_gateway() {
+            let request = Message::WitnessRequest(replica.clone());
+            let sites = (self.routes.iterate_up_peers()).filter(|other| !other.is_gateway());
+            (self.outputs).extend(sites.map(|site| request.build_output(site)));
+        } else if let Some(&sequence) = self.replicas.get_stored_inventory().get(&replica.key) {
+            let witness = Message::Witness {
+                site: self.id,
+                sequence,
+            };
+            self.outputs.push_back(witness.build_output(peer));
+        }
+        if (self.replicas.get_replica(replica.key))
+            .is_none_or(|held| held.sequence < replica.sequence)
+        {
+            self.replicas.insert_replica(replica);
         }
     }
 

@@ -427,3 +427,32 @@ fn rebuild_does_not_wait_for_an_entry_site_that_vanishes_with_the_gateways() {
         "the restoration has not ended"
     );
 }
+
+#[test]
+fn neighbors_admit_an_excluded_entry_site_while_all_others_are_down() {
+    let mut fleet = start_fleet(52);
+    fleet.set_isolated(NodeId(0), true);
+    fleet.run_for(INTERVAL_S);
+    // Sites 1 and 11 are half of the neighbors of site 0.
+    isolate_sites(&mut fleet, |id| id != 0 && id % 2 == 0);
+    fleet.run_for(2 * INTERVAL_S);
+    fleet.assert_settled();
+    // Without them, the rebuild cannot know of the admission.
+    empty_gateways(&mut fleet);
+    isolate_sites(&mut fleet, |id| [0, 1, 11].contains(&id));
+    rebuild_log(&mut fleet);
+    assert_eq!(fleet.get_status(1).awaited_sites, [NodeId(0)]);
+    isolate_sites(&mut fleet, |id| id == 0);
+    fleet.run_for(2 * INTERVAL_S);
+    assert_eq!(fleet.get_status(1).awaited_sites, [NodeId(0)]);
+}
+
+#[test]
+fn ended_period_keeps_the_receipt_of_a_site_that_has_not_finished_it() {
+    let (mut fleet, id) = (start_fleet(53), NodeId(3));
+    fleet.set_isolated(id, true);
+    fleet.run_for(2 * INTERVAL_S);
+    let expected = fleet.sites[&id].get_last().copied();
+    rebuild_log(&mut fleet);
+    assert_eq!(find_period_acknowledgement(&mut fleet, 0, id, 0), expected);
+}

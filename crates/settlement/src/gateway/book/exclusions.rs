@@ -1,24 +1,28 @@
 //! The entry sites that get nothing from the gateways, so that a rebuild need not wait for them.
 //!
-//! An absent entry site is excluded. It gets the next header from a gateway only after another entry site
-//! has stored a list without it. A rebuild awaits every entry site outside the newest list that it has
-//! found, and so finds that later list too.
+//! An absent entry site is excluded. It gets the next header from a gateway only after a list without it is
+//! stored at another entry site, or at half of its neighbors. A rebuild awaits every entry site, except an
+//! excluded one most of whose neighbors have reported, and so finds that later list.
 
 use super::Book;
 use crate::gateway::store::Store;
 use crate::gateway::tables::EXCLUSIONS;
-use crate::{FleetId, Interval};
-use nexbridge_types::NodeId;
+use crate::transport::{LogReplica, LogReplicaKey};
+use crate::{FleetId, GatewayKeys, Interval, decode};
 use nexbridge_types::signed::Signable;
+use nexbridge_types::{NodeId, Signed};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+
+/// Each site with its neighbors at the time of its exclusion.
+pub(in crate::gateway) type ExcludedSites = BTreeMap<NodeId, BTreeSet<NodeId>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::gateway) struct ExclusionList {
     /// Counts the changes, across generations.
     pub sequence: u64,
-    pub sites: BTreeSet<NodeId>,
+    pub sites: ExcludedSites,
     /// All of them. A rebuild awaits these even if every gateway has been replaced.
     pub entry_sites: BTreeSet<NodeId>,
     /// The newest header and the newest prices that `sites` may have received from a gateway.
@@ -37,11 +41,34 @@ impl Signable for ExclusionReplica {
     const DOMAIN: &'static str = "nexbridge exclusion list v1\0";
 }
 
+/// Returns the list in `replica` if a gateway of `key_history` has signed it.
+pub(in crate::gateway) fn verify_exclusion_replica(
+    replica: &LogReplica,
+    fleet_id: FleetId,
+    key_history: &[GatewayKeys],
+) -> Option<ExclusionList> {
+    let signed: Signed<ExclusionReplica> = decode(&replica.body)?;
+    let is_genuine = (signed.value.fleet_id, signed.value.list.sequence)
+        == (fleet_id, replica.sequence)
+        && (key_history.iter().flat_map(|keys| &keys.0)).any(|(_, key)| signed.is_signed_by(key));
+    is_genuine.then_some(signed.value.list)
+}
+
+/// For a site that gets `replica` from another site.
+pub(crate) fn is_genuine_exclusion_replica(
+    replica: &LogReplica,
+    fleet_id: FleetId,
+    keys: &GatewayKeys,
+) -> bool {
+    replica.key == LogReplicaKey::Exclusions
+        && verify_exclusion_replica(replica, fleet_id, std::slice::from_ref(keys)).is_some()
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::gateway) struct Exclusions {
     pub list: ExclusionList,
-    /// The sites of `list`, and those of earlier lists until an entry site has stored `list`.
-    pub blocked_sites: BTreeSet<NodeId>,
+    /// The sites of `list`, and those of earlier lists until a rebuild would find `list`.
+    pub blocked_sites: ExcludedSites,
 }
 
 impl Book {
@@ -50,7 +77,7 @@ impl Book {
         store: &mut impl Store,
         list: ExclusionList,
     ) -> io::Result<()> {
-        self.exclusions.blocked_sites.extend(&list.sites);
+        self.exclusions.blocked_sites.extend(list.sites.clone());
         self.exclusions.list = list;
         EXCLUSIONS.put(store, [0; 2], &self.exclusions)
     }
@@ -58,7 +85,7 @@ impl Book {
     pub(super) fn exclude_sites(
         &mut self,
         store: &mut impl Store,
-        sites: BTreeSet<NodeId>,
+        sites: ExcludedSites,
         entry_sites: BTreeSet<NodeId>,
     ) -> io::Result<()> {
         let list = ExclusionList {
@@ -73,7 +100,7 @@ impl Book {
         self.set_exclusion_list(store, list)
     }
 
-    /// An entry site has stored the list with `sequence`.
+    /// A rebuild would find the list with `sequence`.
     pub(super) fn admit_sites(&mut self, store: &mut impl Store, sequence: u64) -> io::Result<()> {
         let exclusions = &mut self.exclusions;
         if sequence == exclusions.list.sequence {
@@ -102,7 +129,14 @@ impl Book {
         site: NodeId,
     ) -> io::Result<bool> {
         let list = &self.exclusions.list;
-        Ok(list.sites.contains(&site)
+        let Some(neighbors) = list.sites.get(&site) else {
+            return Ok(false);
+        };
+        let mut report_count = 0;
+        for neighbor in neighbors {
+            report_count += usize::from(!self.lacks_report(store, *neighbor)?);
+        }
+        Ok(2 * report_count > neighbors.len()
             && self.progress.price_sequence >= list.price_sequence
             && self
                 .read_newest_header(store)?

@@ -8,7 +8,10 @@ mod receipts;
 mod reports;
 mod restoration;
 
-pub(super) use exclusions::{ExclusionList, ExclusionReplica, Exclusions};
+pub(crate) use exclusions::is_genuine_exclusion_replica;
+pub(super) use exclusions::{
+    ExcludedSites, ExclusionList, ExclusionReplica, Exclusions, verify_exclusion_replica,
+};
 
 use super::command::{Command, Item, Location};
 use super::store::Store;

@@ -159,7 +159,7 @@ impl<S: Store> Pool<S> {
         let mut links = Links::default();
         links
             .blocked_sites
-            .clone_from(&book.exclusions.blocked_sites);
+            .extend(book.exclusions.blocked_sites.keys());
         Ok(Self {
             own_index,
             signing_key: secret.derive_signing_key(),

@@ -153,7 +153,11 @@ impl<S: Store> Pool<S> {
                     self.dispatch_event(now, &event)?;
                 }
             }
+            Message::Witness { site, sequence } => {
+                (self.attendance).insert_witness(&self.book.exclusions, peer, site, sequence)
+            }
             Message::Distance(_)
+            | Message::WitnessRequest(_)
             | Message::Reply { .. }
             | Message::ReplicaRequest(_)
             | Message::EvidenceRequest => {}

@@ -9,6 +9,7 @@ use crate::gateway::links::PeerMessage;
 use crate::gateway::receipt_replicas::is_replica_needed;
 use crate::gateway::requests::{restore_exclusion_list, restore_receipt};
 use crate::gateway::store::Store;
+use crate::gateway::tables::HEADERS;
 use crate::transport::message::Message;
 use crate::transport::routes::UNREACHABLE;
 use crate::transport::{LogReplica, LogReplicaKey};
@@ -38,6 +39,11 @@ impl<S: Store> Pool<S> {
             return Ok(());
         };
         let (replicas, links) = (&mut self.receipt_replicas, &mut self.links);
+        if is_repeat_due {
+            let open_header =
+                HEADERS.get(&self.store, [self.book.progress.first_open_interval, 0])?;
+            replicas.set_open_period(open_header.map_or(cursor.period, |header| header.period));
+        }
         let mut certifier = Certifier::new(&self.store, &self.manifest.parameters);
         for (&peer, inventory) in &mut self.entry_sites.inventories {
             if links.blocked_sites.contains(&peer) {
@@ -60,7 +66,7 @@ impl<S: Store> Pool<S> {
 
     /// Call it after applying entries, before anything that follows from them is sent.
     pub(super) fn apply_exclusions(&mut self) {
-        let blocked_sites = self.book.exclusions.blocked_sites.clone();
+        let blocked_sites = self.book.exclusions.blocked_sites.keys().copied().collect();
         let previous = std::mem::replace(&mut self.links.blocked_sites, blocked_sites);
         let changed_sites = &previous ^ &self.links.blocked_sites;
         for peer in Vec::from_iter(self.links.iterate_sites()) {
@@ -72,21 +78,22 @@ impl<S: Store> Pool<S> {
             && self.published_exclusion_sequence < self.book.exclusions.list.sequence
         {
             self.published_exclusion_sequence = self.book.exclusions.list.sequence;
-            self.links.send_to_sites(&self.build_exclusion_message());
+            self.links
+                .send_to_sites(&Message::Replica(self.build_exclusion_replica()));
         }
     }
 
-    fn build_exclusion_message(&self) -> Message {
+    fn build_exclusion_replica(&self) -> LogReplica {
         let value = ExclusionReplica {
             fleet_id: self.manifest.parameters.fleet_id,
             list: self.book.exclusions.list.clone(),
         };
         let signature = self.signing_key.sign(&value.to_signed_bytes());
-        Message::Replica(LogReplica {
+        LogReplica {
             key: LogReplicaKey::Exclusions,
             sequence: value.list.sequence,
             body: encode(&Signed { value, signature }),
-        })
+        }
     }
 
     /// Tells a site what it may have missed while it was not connected, or blocked.
@@ -99,7 +106,8 @@ impl<S: Store> Pool<S> {
             messages.push(Message::Distance(UNREACHABLE));
         }
         messages.extend(
-            (self.published_exclusion_sequence > 0).then(|| self.build_exclusion_message()),
+            (self.published_exclusion_sequence > 0)
+                .then(|| Message::Replica(self.build_exclusion_replica())),
         );
         messages.extend(self.newest_header.clone().map(Message::Header));
         messages.extend(self.price_replicas.build_message());
@@ -109,12 +117,29 @@ impl<S: Store> Pool<S> {
     }
 
     pub(super) fn report_attendance(&mut self, now: Instant) {
+        let exclusions = &self.book.exclusions;
+        let sequence = exclusions.list.sequence;
+        let is_stored = self
+            .entry_sites
+            .inventories
+            .iter()
+            .any(|(site, inventory)| {
+                inventory.get(&LogReplicaKey::Exclusions) >= Some(&sequence)
+                    && self.attendance.is_witnessed(exclusions, *site)
+            });
         let report = AttendanceReport {
             connected_sites: self.links.iterate_sites().collect(),
-            stored_sequence: (self.entry_sites)
-                .find_stored_sequence(LogReplicaKey::Exclusions)
-                .unwrap_or(0),
+            stored_sequence: if is_stored { sequence } else { 0 },
         };
+        for &site in &report.connected_sites {
+            if !is_stored
+                && exclusions.blocked_sites.contains_key(&site)
+                && !exclusions.list.sites.contains_key(&site)
+            {
+                let request = Message::WitnessRequest(self.build_exclusion_replica());
+                self.links.send_to_site(site, &request);
+            }
+        }
         (self.links).send_to_gateways(&PeerMessage::Attendance(report.clone()));
         let own_id = NodeId::from_gateway_index(self.own_index);
         self.attendance.insert_report(now, own_id, report);
