@@ -13,6 +13,7 @@ use std::cell::{Cell, RefCell};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 /// One call moves at most about this many bytes, so that the log's heartbeats continue.
@@ -23,6 +24,8 @@ type CommandRow = (i64, Vec<u8>);
 
 pub(super) struct Archive {
     directory: PathBuf,
+    /// Whether no other gateway has the log.
+    pub is_only_copy: bool,
     /// The files of the period that was read last.
     readers: RefCell<Option<(Period, Vec<Connection>)>>,
     last_damaged_period: Cell<Option<Period>>,
@@ -32,6 +35,7 @@ impl Archive {
     pub fn new(directory: PathBuf) -> Self {
         Self {
             directory,
+            is_only_copy: true,
             readers: RefCell::default(),
             last_damaged_period: Cell::default(),
         }
@@ -135,7 +139,7 @@ impl Archive {
         let batch = read_batch(main, indexes.end.min(end_index)).map_err(convert_error)?;
         let moved_index = batch.last().map(|(index, _)| *index);
         // Mounting the disk again would hide the new file.
-        if indexes.start > 1 && self.directory.is_dir() && self.find_existing_file(0).is_none() {
+        if self.is_only_copy && indexes.start > 1 && self.may_be_unmounted() {
             let message =
                 "its earlier files are missing; mount their disk, or remove the directory";
             return Ok(Err(io::Error::other(message)));
@@ -183,6 +187,15 @@ impl Archive {
             set_file_aside(path)?;
         }
         Ok(Some(boundary))
+    }
+
+    /// Whether the directory has no archive, and no disk is mounted on it.
+    fn may_be_unmounted(&self) -> bool {
+        let get_device = |path: &Path| Some(path.metadata().ok()?.dev());
+        let device = get_device(&self.directory);
+        device.is_some()
+            && device == get_device(&self.directory.join(".."))
+            && self.find_existing_file(0).is_none()
     }
 
     /// Returns the first period from `first_period` that has a file.

@@ -112,6 +112,11 @@ impl DiskStore {
         Ok(())
     }
 
+    /// Another gateway can replace an archive that is lost, so the store writes one wherever it can.
+    pub fn set_has_peers(&mut self, has_peers: bool) {
+        self.archive.is_only_copy = !has_peers;
+    }
+
     /// Moves some of the commands that were applied before `current_period` to the archive. The store
     /// stays usable after an inner error, which is one of the archive's files.
     pub fn archive_commands(

@@ -285,6 +285,14 @@ impl Worker {
         period: Period,
         applied_index: u64,
     ) -> io::Result<bool> {
+        store.set_has_peers(
+            self.get_manifest()
+                .parameters
+                .gateways
+                .iterate_indexes()
+                .count()
+                > 1,
+        );
         let message = (store.archive_commands(period, applied_index)?.err()).map(|error| {
             let directory = self.directory.join("archive");
             format!("cannot write in {}: {error}", directory.display())

@@ -191,7 +191,13 @@ fn no_archive_is_written_below_the_mount_point_of_the_earlier_ones() {
     store.archive_commands(3, 400).unwrap().unwrap_err();
     fs::rename(&disk_path, &mount_path).unwrap();
     assert_has_all_commands(&store);
+
+    // With peers, an empty directory is as good as a new disk.
+    fs::rename(&mount_path, &disk_path).unwrap();
+    fs::create_dir(&mount_path).unwrap();
+    store.set_has_peers(true);
     store.archive_commands(3, 400).unwrap().unwrap();
+    assert!(mount_path.join("period-2.sqlite").exists());
 }
 
 #[test]
