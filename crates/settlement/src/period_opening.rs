@@ -54,7 +54,7 @@ impl PeriodOpening {
 }
 
 impl SealedPeriodOpening {
-    pub const MAX_LENGTH: usize = 128;
+    pub const MAX_LENGTH: usize = 144;
 
     pub fn open(&self, treasurer_secret: &SecretKey) -> Option<PeriodOpening> {
         let secret = treasurer_secret.derive_signing_key().to_scalar_bytes();
@@ -81,6 +81,7 @@ mod tests {
             chain_start: Some(ChainStart {
                 sample_interval: Interval::MAX,
                 filing_interval: Interval::MAX,
+                first_interval: Interval::MAX,
             }),
         };
         let treasurer_key = treasurer.derive_public_keys().signing;

@@ -66,13 +66,23 @@ pub struct Statement {
     pub previous_key: StatementKey,
 }
 
-/// When a site's sequence of receipts began. A rebuilt log accepts a new one if every copy of the old one is lost.
+/// When a site's sequence of receipts began, or continued after the loss of its ledger. A rebuilt log
+/// accepts new receipts for the intervals whose old ones have no copy left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainStart {
-    /// That of the opening receipt's sample. No earlier interval has energy.
+    /// That of the opening receipt's sample, before which no interval has energy. `filing_interval` in a continuation.
     pub sample_interval: Interval,
-    /// The one in which the site built the receipt after the opening receipt.
+    /// The one in which the site built the first receipt with intervals.
     pub filing_interval: Interval,
+    /// The first interval of that receipt.
+    pub first_interval: Interval,
+}
+
+impl ChainStart {
+    /// Returns the number of intervals that the site may have filed a second time.
+    pub fn count_intervals(self) -> u32 {
+        self.filing_interval.saturating_sub(self.first_interval)
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -127,11 +127,13 @@ impl PeriodTerms<'_> {
             .map(move |record| schedule.get_interval(record.time))
     }
 
-    /// Returns the end of the intervals that `claim` states without energy, if a lost log may have had receipts for them.
+    /// Returns the end of the intervals that `claim` states anew, if a lost log may have had receipts for them.
     fn find_lost_receipts(&self, claim: &Claim) -> Option<Interval> {
         let start = claim.chain_start.filter(|_| !self.is_accepted)?;
         (self.iterate_rebuild_intervals())
-            .filter(|interval| *interval <= start.filing_interval)
+            .filter(|interval| {
+                start.first_interval < *interval && *interval <= start.filing_interval
+            })
             .map(|interval| interval.min(start.sample_interval))
             .max()
             .filter(|interval| *interval > self.header.totals.first_interval)

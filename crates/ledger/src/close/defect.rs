@@ -45,7 +45,7 @@ pub(super) enum Defect {
     )]
     WrongWeight(u32),
     #[error(
-        "has begun its receipts anew after a rebuild of the log, so it may have lost those before interval {0}; --accept bills that time without energy"
+        "has begun its receipts anew after a rebuild of the log, so it may have lost those before interval {0}; --accept bills what it states now"
     )]
     LostReceipts(Interval),
     #[error("states an amount that is not the sum of its receipts")]

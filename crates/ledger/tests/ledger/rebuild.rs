@@ -25,12 +25,18 @@ fn rebuild_log(books: &mut Books, interval: u32) {
 
 #[test]
 fn receipts_that_begin_anew_after_a_rebuild_are_not_final() {
-    for (sample_interval, filing_interval, is_lost) in
-        [(3, 4, true), (1, 3, true), (1, 2, false), (0, 4, false)]
-    {
+    for (first_interval, sample_interval, filing_interval, is_lost) in [
+        (0, 3, 4, true),
+        (0, 1, 3, true),
+        (0, 1, 2, false),
+        (0, 0, 4, false),
+        (2, 4, 4, true),
+        (3, 4, 4, false),
+    ] {
         let chain_start = ChainStart {
             sample_interval,
             filing_interval,
+            first_interval,
         };
         let mut books =
             build_example(|_, clearing| clearing.chain_starts = [(2, chain_start)].into());

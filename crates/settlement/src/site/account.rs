@@ -272,12 +272,26 @@ impl Account {
             .map(|(header, &metered)| header.value.compute_position(weight_kwh, metered).amount)
             .sum();
         let previous = saved.checkpoint;
+        let continuation = ChainStart {
+            sample_interval: recorder.get_open_interval(),
+            filing_interval: recorder.get_open_interval(),
+            first_interval: first_header.interval,
+        };
+        let earlier_start = previous.and_then(|checkpoint| checkpoint.chain_start);
+        // Of two in one period, the statement keeps the longer.
+        let outweighs_continuation = |start: ChainStart| {
+            start.filing_interval > first_header.totals.first_interval
+                && start.count_intervals() > continuation.count_intervals()
+        };
         let chain_start = match previous {
             Some(opening) if opening.sequence == 0 => Some(ChainStart {
                 sample_interval: self.schedule.get_interval(opening.last_sample.time),
-                filing_interval: recorder.get_open_interval(),
+                ..continuation
             }),
-            _ => previous.and_then(|checkpoint| checkpoint.chain_start),
+            _ if self.has_lost_readings && !earlier_start.is_some_and(outweighs_continuation) => {
+                Some(continuation)
+            }
+            _ => earlier_start,
         };
         let (period_total, earlier_weights_kwh) = if first_header.period == acknowledgement.period {
             (

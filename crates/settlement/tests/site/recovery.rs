@@ -455,3 +455,19 @@ fn neighbors_that_never_start_evict_no_key_shares() {
     fleet.run_until(60.0);
     assert_eq!(list_period_amounts(&fleet, 1).len(), 1);
 }
+
+#[test]
+fn emptied_site_states_from_which_interval_it_has_continued_its_receipts() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(27.0);
+    fleet.sites[1].machine = None;
+    fleet.run_until(57.0);
+    fleet.wipe_site(1);
+    fleet.run_until(77.0);
+    // A shorter gap does not replace it.
+    fleet.wipe_site(1);
+    fleet.run_until(87.0);
+    let start = fleet.sites[1].list_statements().pop().unwrap().chain_start;
+    let intervals = start.map(|start| start.first_interval..start.filing_interval);
+    assert_eq!(intervals, Some(2..5));
+}
