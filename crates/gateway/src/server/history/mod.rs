@@ -48,15 +48,11 @@ const SCHEMA: &str = "
         commanded_j / 3600 AS commanded_wh, deviation_j / 3600 AS deviation_wh, recorded_s, unmeasured_s
         FROM scores;
 ";
-/// Follows `SCHEMA` in a file whose `user_version` is 0.
-const POWER_MIGRATION: &str = "
-    BEGIN;
-    ALTER TABLE power ADD COLUMN min_age_ms INTEGER;
-    ALTER TABLE power ADD COLUMN max_age_ms INTEGER;
-    ALTER TABLE power ADD COLUMN is_command_known INTEGER;
-    PRAGMA user_version = 1;
-    COMMIT;
-";
+/// They follow `SCHEMA`. A file's `user_version` counts those that it has; release 0.2.0 has the first.
+const MIGRATIONS: [&str; 2] = [
+    "ALTER TABLE power ADD COLUMN min_age_ms INTEGER; ALTER TABLE power ADD COLUMN max_age_ms INTEGER;",
+    "ALTER TABLE power ADD COLUMN is_command_known INTEGER;",
+];
 
 #[derive(Clone, Debug)]
 pub(super) struct CommandRecord {
@@ -93,8 +89,10 @@ impl HistoryWriter {
             connection.execute_batch(SCHEMA)?;
             let version: u32 =
                 connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-            if version == 0 {
-                connection.execute_batch(POWER_MIGRATION)?;
+            for (new_version, migration) in (1..).zip(MIGRATIONS).skip(version as usize) {
+                connection.execute_batch(&format!(
+                    "BEGIN; {migration} PRAGMA user_version = {new_version}; COMMIT;"
+                ))?;
             }
             Ok(connection)
         };

@@ -236,3 +236,29 @@ fn command_counts_as_undelivered_while_the_gateway_is_down_or_cut_off() {
         );
     }
 }
+
+#[test]
+fn history_of_release_0_2_0_keeps_its_rows_and_takes_new_ones() {
+    let directory = tempfile::tempdir().unwrap();
+    let fixture_path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../tests/fixtures/release-0.2.0-history.sqlite"
+    );
+    std::fs::copy(fixture_path, directory.path().join(FILE_NAME)).unwrap();
+    for time_ms in [1_799_529_520_000, 1_799_529_521_000] {
+        HistoryWriter::open(directory.path())
+            .unwrap()
+            .append_records(&[build_status(time_ms, 5, Some(5))])
+            .unwrap();
+    }
+    let lines = export_table(directory.path(), HistoryTable::Power);
+    assert_eq!(lines[6], "2027-01-09T21:18:39.000Z,2000000,0,0,0,0,716,,");
+    assert_eq!(lines[8], "2027-01-09T21:18:41.000Z,5,5,0,,,300,4350,1");
+    for (table, row_count) in [
+        (HistoryTable::Scores, 1),
+        (HistoryTable::Commands, 1),
+        (HistoryTable::Events, 3),
+    ] {
+        assert_eq!(export_table(directory.path(), table).len(), 1 + row_count);
+    }
+}
