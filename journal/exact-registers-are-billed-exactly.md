@@ -20,6 +20,6 @@ The older property test of faulty meters exceeds its bound in 15 of 6,000 seeds 
 
 ## Cost
 
-15 bytes per sample. A first stall is billed after 15 s and two steps of the level, and a reversed meter is recognized at the level's first step, so their correction may get a later interval's price.
+15 bytes per sample. A first stall is billed after 15 s and two steps of the level, so its correction may get a later interval's price.
 A device whose level does not follow its power is billed by its registers, unless they exceed the rating or count downward.
 A meter without a serial number that is replaced in an outage by one with slightly higher counts in both registers has the difference billed.

@@ -136,6 +136,9 @@ pub struct DeviceDescription {
     /// a constant one. See journal/battery-driver.md.
     #[serde(rename = "fixed_scale")]
     pub(crate) has_fixed_scale: bool,
+    /// Whether [`Self::with_power_sign`] has reversed the sign of `power`.
+    #[serde(skip)]
+    pub(crate) is_power_negated: bool,
 }
 
 impl DeviceDescription {
@@ -234,6 +237,7 @@ impl DeviceDescription {
     pub fn with_power_sign(mut self, sign: PowerSign) -> Self {
         if sign == PowerSign::ChargePositive {
             (self.power.iter_mut()).for_each(|point| point.factor = -point.factor);
+            self.is_power_negated ^= true;
         }
         self
     }

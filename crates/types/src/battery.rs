@@ -76,6 +76,8 @@ pub struct BatteryReading {
     /// The step of the two energy registers.
     pub energy_step: Energy,
     pub meter_id: MeterId,
+    /// Whether the owner has reversed the sign of the power register.
+    pub is_power_negated: bool,
     /// The magnitudes that the device reports as its current limits, if it reports any.
     pub max_charge: Option<Power>,
     pub max_discharge: Option<Power>,
@@ -94,6 +96,7 @@ impl Default for BatteryReading {
             charged_energy: Energy::ZERO,
             is_operating: true,
             energy_step: Energy(1),
+            is_power_negated: false,
             meter_id: MeterId::default(),
             max_charge: None,
             max_discharge: None,

@@ -229,6 +229,7 @@ impl BatteryDriver {
         let energy =
             (sample.energy).unwrap_or_else(|| self.integrator.add_reading(now, sample.power));
         let meter_id = identify_meter(meter_map, meter_description);
+        let is_power_negated = meter_description.is_power_negated;
         let mut ratings = Ratings::decode(map, description);
         (self.range_limit).handle_sample(now, sample.power, sample.power_range);
         let exceeded_power_range = self.range_limit.limit_ratings(now, &mut ratings);
@@ -256,6 +257,7 @@ impl BatteryDriver {
         Ok(BatteryReading {
             energy_step: energy.step,
             meter_id,
+            is_power_negated,
             max_charge: self.status.ratings.max_charge,
             max_discharge: self.status.ratings.max_discharge,
             write_interval: self

@@ -59,6 +59,7 @@ struct Device {
     is_meter_frozen: bool,
     is_meter_zero: bool,
     is_reversed: bool,
+    is_power_negated: bool,
     meter: Option<FreezeFilter>,
     /// What earlier processes have billed.
     earlier_total: Registers,
@@ -85,6 +86,7 @@ impl Device {
             is_meter_frozen: false,
             is_meter_zero: false,
             is_reversed: false,
+            is_power_negated: false,
             meter: None,
             earlier_total: Registers::default(),
             max_error_wh: 0,
@@ -134,6 +136,7 @@ impl Device {
             discharged_energy: values[0],
             charged_energy: values[1],
             energy_step: Energy(self.step_wh),
+            is_power_negated: self.is_power_negated,
             meter_id: MeterId::from_registers("layout", ""),
             ..BatteryReading::default()
         };
@@ -211,6 +214,8 @@ fn run_random_device(seed: u64, may_freeze: bool) -> Device {
     device.capacity_wh = choose_value(rng, 2e6, &[1e6, 16e6]);
     device.step_wh = choose_value(rng, 1, &[10, 100, 1_000]);
     device.start_wh = choose_value(rng, device.start_wh, &[[0, 900_000], [70_000, 80_000]]);
+    // The owner of a meter that reports charge as positive has corrected that.
+    device.is_power_negated = device.defects.power_sign > 0.0 && seed.is_multiple_of(2);
     device.run_for(rng.random_range(1..20), 0.0);
     for _ in 0..rng.random_range(1..20) {
         let power = rng.random_range(-1.0..1.0) * f64::from(rng.random_bool(0.7));
@@ -363,5 +368,19 @@ fn correct_meter_that_replaces_a_reversed_one_is_not_exchanged() {
         device.run_for(500, -1.0);
         // The power readings bridge the jump, with an error of half a second.
         assert!(device.compute_error_wh() <= 139);
+    }
+}
+
+#[test]
+fn sign_option_decides_the_orientation_until_the_level_has_moved() {
+    for (is_reversed, duration_s) in [(true, 10), (false, 100)] {
+        let mut device = Device::new(Defects {
+            power_sign: if is_reversed { 1.0 } else { -1.0 },
+            level_step_percent: 1.0,
+            ..NO_DEFECTS
+        });
+        (device.is_reversed, device.is_power_negated) = (is_reversed, true);
+        device.run_for(duration_s, 0.9);
+        assert_eq!(device.compute_error_wh(), 0, "is_reversed = {is_reversed}");
     }
 }

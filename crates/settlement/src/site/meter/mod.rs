@@ -165,6 +165,7 @@ impl Meter {
     ) {
         let step_wh = reading.energy_step.0.min(limits.capacity_wh).max(0);
         self.limits = Limits { step_wh, ..limits };
+        self.orientation.is_power_negated = reading.is_power_negated;
         let motion = self.measure_motion(time, reading.power.0, charge);
         let limits = self.limits;
         let values = read_registers(reading);

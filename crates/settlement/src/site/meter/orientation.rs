@@ -1,7 +1,8 @@
 //! Finds out whether each register counts the other's direction, as with reversed current transformers.
 //!
 //! The power alone cannot show that, because its own sign may be wrong. The charge level must oppose the
-//! counts too. An exchange corrects all counts since the orientation was last confirmed.
+//! counts too, or be constant at a meter whose sign the owner has reversed.
+//! An exchange corrects all counts since the orientation was last confirmed.
 
 use super::Limits;
 use super::backlog::{MAX_CAPACITY_RATIO, MAX_LEVEL_DELAY_MS};
@@ -25,6 +26,8 @@ struct Run {
 pub(super) struct Orientation {
     pub is_reversed: bool,
     pub is_confirmed: bool,
+    /// Whether the owner has reversed the sign of the power register.
+    pub is_power_negated: bool,
     /// The counted discharge minus the counted charge that an exchange would correct.
     pub unconfirmed_wh: i64,
     /// For how long a late level may still show what each register has counted.
@@ -42,6 +45,7 @@ impl Orientation {
         Self {
             is_reversed: state.is_reversed,
             is_confirmed: state.is_orientation_confirmed,
+            is_power_negated: false,
             unconfirmed_wh,
             remaining_delays_ms: has_moved
                 .map(|has_moved| MAX_LEVEL_DELAY_MS * u64::from(has_moved)),
@@ -119,9 +123,16 @@ impl Orientation {
         let direction = run.count_wh.signum() as f64;
         let is_level_opposed = run.level_wh * direction < 0.0;
         let is_power_opposed = -run.power_wh * direction > tolerance_wh as f64;
-        let is_exchanged = (is_decisive || is_indicative && !self.is_confirmed)
-            && is_level_opposed
-            && (is_power_opposed || self.is_reversed);
+        // A coarse level takes minutes for its first step, which corrects this if it is wrong.
+        let is_presumed = self.is_power_negated
+            && !(self.is_reversed || self.is_confirmed)
+            && is_power_opposed
+            && run.level_wh == 0.0
+            && (tolerance_wh..=limits.level_step_wh).contains(&run.count_wh.abs());
+        let is_exchanged = is_presumed
+            || (is_decisive || is_indicative && !self.is_confirmed)
+                && is_level_opposed
+                && (is_power_opposed || self.is_reversed);
         let moved_wh = is_exchanged.then_some(self.unconfirmed_wh);
         if is_exchanged {
             self.is_reversed ^= true;
