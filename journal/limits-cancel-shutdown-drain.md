@@ -4,8 +4,8 @@
 
 **Symptom.** Power fell to 3.5 of 4.2 MW, in one run.
 
-**Cause.** Not traced. The fix of POWER-3 reserves at least a lost site's share of the site count, also if it delivered nothing.
+**Cause.** The fix of POWER-3 reserved at least a lost site's share of the site count, also if it delivered nothing.
 
-**Fix.** None yet; the bug is open.
+**Fix.** The reservation follows what the lost sites offered; see `reservation-for-any-command.md`.
 
-**Test.** `devices/limits_cancel_shutdown_drain.py` in `tests/known_issues`.
+**Test.** `exit_of_a_drained_site_moves_no_power`.
