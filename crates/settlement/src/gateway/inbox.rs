@@ -140,7 +140,9 @@ impl Inbox {
     /// Returns the next items for the leader, and their length in bytes.
     pub fn take_batch(&mut self) -> Option<(Vec<Item>, usize)> {
         let (mut items, mut length) = (Vec::new(), 0);
-        while length < MAX_BATCH_LENGTH
+        // A report must not reach the log without the list that precedes it.
+        while (length < MAX_BATCH_LENGTH
+            || matches!(items.last(), Some(Item::RestoredExclusionList(_))))
             && let Some(item) = self.queue.pop_front()
         {
             length += encode(&item).len();

@@ -105,8 +105,8 @@ impl Requests {
             } => {
                 restore_headers(context, &headers)?;
                 // The list decides which other reports the log awaits, so it must come first.
-                if exclusions.is_some_and(|replica| restore_exclusion_list(context, &replica)) {
-                    return Ok(());
+                if let Some(replica) = &exclusions {
+                    restore_exclusion_list(context, replica);
                 }
                 submit_report(context, site, last_sequence)?
             }
@@ -220,19 +220,17 @@ fn restore_replica(
     Ok(is_restored.then_some(Query::Replica { site, sequence }))
 }
 
-/// Returns whether `replica` holds a genuine list that is newer than the applied one.
-pub(super) fn restore_exclusion_list(
-    context: &mut Context<impl Store>,
-    replica: &LogReplica,
-) -> bool {
+pub(super) fn restore_exclusion_list(context: &mut Context<impl Store>, replica: &LogReplica) {
     let manifest = context.manifest;
-    if replica.sequence <= context.book.exclusions.list.sequence {
-        return false;
+    if replica.sequence > context.book.exclusions.list.sequence
+        && let Some(list) = verify_exclusion_replica(
+            replica,
+            manifest.parameters.fleet_id,
+            &GatewayKeys::list_history(manifest),
+        )
+    {
+        context.inbox.push_exclusion_list(manifest, list);
     }
-    let key_history = GatewayKeys::list_history(manifest);
-    let list = verify_exclusion_replica(replica, manifest.parameters.fleet_id, &key_history);
-    list.map(|list| context.inbox.push_exclusion_list(manifest, list))
-        .is_some()
 }
 
 /// Returns whether `restored` is genuine.

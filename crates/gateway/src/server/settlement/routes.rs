@@ -24,6 +24,8 @@ use utoipa::IntoParams;
 /// For the log to commit a price list, or for missing signatures to arrive.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_INDEX_TIMEOUT: Duration = Duration::from_secs(4);
+/// Connected sites report to a rebuilt log within this time.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL_PERIOD: Duration = Duration::from_millis(50);
 const MAX_PRICE_REQUEST_LENGTH: usize = 1 << 20;
 /// A list with a later sequence would block every client whose clock is right.
@@ -152,14 +154,7 @@ pub(in crate::server) async fn submit_prices(
         .map_err(|error| Refusal::new(RefusalCode::InvalidRequest, error.to_string()))?;
     let signed = Signed::<PriceList>::from(request);
     let list = Arc::new(signed.value.clone());
-    // The log would ignore the older prices that an awaited site returns after this list.
-    let has_all_reports =
-        |pool: &mut Pool<DiskStore>| Ok(pool.get_status(read_clock()).awaited_sites.is_empty());
-    if state.pool.get_status().state != SettlementState::Restoring
-        || !state.pool.run_job(has_all_reports).await?
-    {
-        require_running(&state)?;
-    }
+    wait_for_reports(&state).await?;
     check_sequence_lead(&state, list.sequence).await?;
     let outcome = state
         .pool
@@ -187,6 +182,21 @@ pub(in crate::server) async fn submit_prices(
             )
         }),
     }
+}
+
+/// Returns once the log is running, or restoring with all reports. It would ignore the older prices that
+/// an awaited site returns after a new list.
+async fn wait_for_reports(state: &GatewayState) -> Result<(), Refusal> {
+    let deadline = read_clock() + REPORT_TIMEOUT;
+    let has_all_reports =
+        |pool: &mut Pool<DiskStore>| Ok(pool.get_status(read_clock()).awaited_sites.is_empty());
+    while state.pool.get_status().state == SettlementState::Restoring && read_clock() < deadline {
+        if state.pool.run_job(has_all_reports).await? {
+            return Ok(());
+        }
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+    require_running(state)
 }
 
 /// The successor of the accepted sequence is always allowed, so that no accepted list blocks the next.
