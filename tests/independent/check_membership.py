@@ -36,6 +36,12 @@ def check_membership(run: Recording) -> Cases:
             )
     for retirement in run.plan.retirements:
         site = retirement.site
+        for fault in run.faults:
+            if fault.nodes == [site] and fault.start_s > retirement.start_s:
+                yield (
+                    fault.start_s < run.removal_times_s[site],
+                    f"site {site} was removed before its {fault.action}",
+                )
         ends_s = [
             fault.end_s
             for fault in run.faults

@@ -178,7 +178,7 @@ class Recording:
     def commands(self) -> list[tuple[float, int]]:
         """The times and powers of the setpoints that were sent, without renewals.
 
-        A setpoint for which every gateway refused the connection has reached nobody.
+        A setpoint has reached nobody if every gateway was down and refused the connection.
         """
         commands: list[tuple[float, int]] = []
         for event in self.get_events("setpoint"):
@@ -186,9 +186,11 @@ class Recording:
                 reply["url"]
                 for reply in self.get_events("http_reply")
                 if 0 <= reply["time_s"] - event["time_s"] < 1
+                and reply["url"].endswith("/v1/setpoints")
                 and "Connection refused" in str(reply["response"])
             }
-            if len(refusing_urls) == len(GATEWAYS):
+            is_unsent = len(refusing_urls) == len(GATEWAYS)
+            if is_unsent and set(GATEWAYS) <= self.list_absent_nodes(event["time_s"]):
                 continue
             if not commands or commands[-1][1] != event["power_w"]:
                 commands.append((event["time_s"], event["power_w"]))
