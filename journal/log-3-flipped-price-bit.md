@@ -28,4 +28,4 @@ state's own row was damaged. The new file now replaces the old one only when it 
 ## Cost
 
 19 bytes per row, a read before each write, a second write for a new key, and one rewrite of the table at the upgrade.
-Damage from before the upgrade is not detected.
+An interval of 4,000 sites took 0.8 to 1.0 s in one run of `load_test.rs`. Damage from before the upgrade is not detected.

@@ -69,6 +69,15 @@ fn measure_work_per_interval() {
         );
         uplink
     }));
+    // A log starts only after a site has shown that there was none.
+    for (index, (pool, uplink)) in pools.iter_mut().zip(&mut uplinks).enumerate() {
+        uplink.set_history(now, None, &[]);
+        let event = ServiceEvent::LinkUp {
+            peer: NodeId(index as u32),
+            is_new_session: true,
+        };
+        pool.process_event(now, &event).unwrap();
+    }
     let commitment = Opening::new(Amount::ZERO, &[1; 16]).compute_commitment();
 
     for sequence in 0..4u32 {
@@ -154,7 +163,17 @@ fn measure_work_per_interval() {
                     }
                     let uplink = &mut uplinks[peer.0 as usize];
                     uplink.handle_event(now, &event);
-                    if let Some(Event::Acknowledged { receipt, .. }) = uplink.poll_event() {
+                    if sequence == 0 && !is_submitted {
+                        while let Some(ServiceOutput::SendReliable { payload, .. }) =
+                            uplink.poll_output(now)
+                        {
+                            site_queues[index].push_back(ServiceEvent::Message { peer, payload });
+                        }
+                    }
+                    let mut events = std::iter::from_fn(|| uplink.poll_event());
+                    if let Some(Event::Acknowledged { receipt, .. }) =
+                        events.find(|event| matches!(event, Event::Acknowledged { .. }))
+                    {
                         acknowledged_count += 1;
                         matched_count += receipt.acknowledgement.value.matched_links.count_ones();
                     }
