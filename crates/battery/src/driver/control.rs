@@ -24,7 +24,7 @@ struct StepState {
 pub(super) struct Control {
     steps: Vec<StepState>,
     pub watchdog: Watchdog,
-    /// The timeout that the start sequence last set, and when it first did.
+    /// The timeout that the driver last wrote, and when it first did.
     written_timer: Option<(u16, Instant)>,
     heartbeat_count: u16,
     pub setpoint_refusal: SetpointRefusal,
@@ -91,10 +91,7 @@ impl Control {
             return;
         }
         if is_timer {
-            let timeout_s = self.watchdog.get_timeout_s();
-            self.written_timer
-                .take_if(|(written_s, _)| *written_s != timeout_s);
-            self.written_timer.get_or_insert((timeout_s, now));
+            self.record_timer_write(now);
         }
         let is_optional = step.when.is_none() && map.get_unscaled_value(&step.point).is_none();
         self.steps[index] = StepState {
@@ -102,6 +99,25 @@ impl Control {
             refusal: (response.err().filter(|_| !is_optional))
                 .map(|exception| DeviceError::RefusedWrite(step.point, exception)),
         };
+    }
+
+    /// Takes the response to the write of a setpoint that includes the timer. Returns whether the setpoint is to be
+    /// repeated with a longer timeout. A timeout that the device has accepted is not the cause of a refusal.
+    pub fn handle_timer_response(&mut self, now: Instant, response: &Response) -> bool {
+        if response.is_ok() {
+            self.record_timer_write(now);
+        }
+        let timeout_s = self.watchdog.get_timeout_s();
+        *response == Err(Exception::ILLEGAL_VALUE)
+            && (self.written_timer).is_none_or(|(written_s, _)| written_s != timeout_s)
+            && self.watchdog.handle_refusal(now)
+    }
+
+    fn record_timer_write(&mut self, now: Instant) {
+        let timeout_s = self.watchdog.get_timeout_s();
+        self.written_timer
+            .take_if(|(written_s, _)| *written_s != timeout_s);
+        self.written_timer.get_or_insert((timeout_s, now));
     }
 
     /// Returns one write per run of adjacent points, with the run's last point. The power is limited
@@ -205,6 +221,20 @@ impl Control {
         }
         Ok((map.find_address(point)?, point.encode_registers(value)))
     }
+}
+
+/// Whether `request` writes the register of the watchdog's timeout.
+pub(super) fn is_timer_write(
+    map: &RegisterMap,
+    description: &DeviceDescription,
+    request: &Request,
+) -> bool {
+    let Request::Write { address, values } = request else {
+        return false;
+    };
+    (description.find_timer())
+        .and_then(|timer| map.find_address(timer).ok()?.checked_sub(*address))
+        .is_some_and(|offset| usize::from(offset) < values.len())
 }
 
 /// The watts that a setpoint of 1 stands for.

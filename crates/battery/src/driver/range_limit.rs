@@ -144,6 +144,21 @@ mod tests {
         assert_eq!(powers[1..], [RATING.0; 19]);
     }
 
+    /// Below its range, this register reads like a fixed one, which a trial would wrap by most of the rating.
+    #[test]
+    #[should_panic(expected = "the limit stays at")]
+    fn known_issue_automatic_scale_factor_with_a_wide_first_range() {
+        let powers = run_polls(|_, power_w| {
+            let range_w = if power_w > 327_670 {
+                3_276_700
+            } else {
+                327_670
+            };
+            (power_w, range_w)
+        });
+        assert_eq!(powers[19], RATING.0, "the limit stays at {} W", powers[19]);
+    }
+
     #[test]
     fn trial_ends_at_the_first_wrapped_reading() {
         let powers = run_polls(|_, power_w| ((power_w as i16).into(), 32_767));

@@ -18,6 +18,8 @@ pub(super) struct SetpointRefusal {
     hold_duration: Duration,
     /// When an accepted 0 W last ended a refusal.
     ended_at: Option<Instant>,
+    /// The lowest and the highest power that the device has accepted since the latest refusal.
+    accepted_range: (Power, Power),
 }
 
 impl SetpointRefusal {
@@ -26,7 +28,12 @@ impl SetpointRefusal {
     }
 
     pub fn handle_response(&mut self, now: Instant, power: Power, error: Option<DeviceError>) {
+        let (lowest, highest) = self.accepted_range;
         if error.is_some() {
+            // The refusal of a power that the device has just accepted is a new fault.
+            (self.ended_at)
+                .take_if(|_| power != Power::ZERO && (lowest..=highest).contains(&power));
+            self.accepted_range = Default::default();
             let is_repeated = (self.ended_at).is_some_and(|time| now - time < REPETITION_WINDOW);
             if power == Power::ZERO || !is_repeated {
                 self.hold_duration = Duration::ZERO;
@@ -36,7 +43,7 @@ impl SetpointRefusal {
             }
             (self.error, self.refused_at) = (error, Some(now));
         } else if power != Power::ZERO {
-            self.error = None;
+            (self.error, self.accepted_range) = (None, (lowest.min(power), highest.max(power)));
         } else if (self.refused_at).is_some_and(|time| now - time >= self.hold_duration)
             && self.error.take().is_some()
         {

@@ -1,7 +1,7 @@
 //! The requests to one device: discovery on each connection, then polls and setpoints.
 
 use super::DeviceAddress;
-use super::control::Control;
+use super::control::{Control, is_timer_write};
 use super::link::{BatchResult, Link, Pipelining};
 use crate::measurement::{list_constraint_points, list_points};
 use crate::modbus::{Request, Response};
@@ -23,7 +23,7 @@ enum Purpose {
     Discovery,
     Block(usize),
     StartStep(usize),
-    Setpoint(Point),
+    Setpoint { point: Point, has_timer: bool },
     Heartbeat,
 }
 
@@ -241,7 +241,8 @@ impl Session {
             self.batch.setpoint = (!writes.is_empty()).then_some(setpoint);
             self.next_write_at = now + description.get_min_write_interval();
             for (point, request) in writes {
-                requests.push((Purpose::Setpoint(point), request));
+                let has_timer = is_timer_write(map, description, &request);
+                requests.push((Purpose::Setpoint { point, has_timer }, request));
             }
         }
         if self.is_polling || !device.is_ready {
@@ -266,7 +267,7 @@ impl Session {
         responses: Vec<(Response, Instant)>,
     ) -> Result<(), DeviceError> {
         let description = &self.address.description;
-        let batch = mem::take(&mut self.batch);
+        let mut batch = mem::take(&mut self.batch);
         let (link, stage) = self.connection.as_mut().expect("a link has responded");
         let device = match stage {
             Stage::Running(device) => device,
@@ -291,7 +292,10 @@ impl Session {
                     let step = (index, &description.start[index]);
                     (device.control).handle_start_response(now, step, &device.map, response);
                 }
-                Purpose::Setpoint(point) => {
+                Purpose::Setpoint { point, has_timer } => {
+                    if has_timer && device.control.handle_timer_response(now, &response) {
+                        self.pending_setpoint = self.pending_setpoint.or(batch.setpoint.take());
+                    }
                     written_at = time;
                     let build_error = |exception| DeviceError::RefusedWrite(point, exception);
                     refusal = refusal.or(response.err().map(build_error));

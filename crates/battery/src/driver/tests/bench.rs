@@ -34,6 +34,8 @@ pub fn is_read_of(request: &Request, register_address: u16) -> bool {
 pub struct MockDevice {
     pub registers: Vec<u16>,
     pub filter_request: RequestFilter,
+    /// Runs after each write.
+    pub alter_registers: fn(&mut MockDevice),
     pub response_time: Duration,
     pub is_silent: bool,
     listener: TcpListener,
@@ -46,6 +48,7 @@ impl MockDevice {
         let mut device = Self {
             registers: vec![0; 1 << 16],
             filter_request: Box::new(|_| None),
+            alter_registers: |_| {},
             response_time: Duration::ZERO,
             is_silent: false,
             listener: TcpListener::bind("127.0.0.1:0").unwrap(),
@@ -105,6 +108,7 @@ impl MockDevice {
             }
             Request::Write { address, values } => {
                 self.set_registers(address, &values);
+                (self.alter_registers)(self);
                 Ok(Vec::new())
             }
         }

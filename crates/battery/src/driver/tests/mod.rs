@@ -169,6 +169,54 @@ fn device_that_accepts_only_zero_returns_to_service_ever_less_often() {
 }
 
 #[test]
+fn isolated_refusals_of_an_accepted_power_do_not_lengthen_the_outage() {
+    let mut bench = start_bench();
+    for refusal_index in 0..4 {
+        let mut has_refused = false;
+        bench.battery.filter_request = Box::new(move |request| {
+            (matches!(request, Request::Write { values, .. } if values.ends_with(&[10_000]))
+                && !std::mem::replace(&mut has_refused, true))
+            .then_some(DEVICE_FAILURE)
+        });
+        bench.collect_readings(3);
+        let readings = bench.collect_readings(7);
+        assert!(
+            readings.iter().all(|reading| reading.is_operating),
+            "refusal {refusal_index}"
+        );
+    }
+}
+
+/// Returns a bench whose device file writes the revert timer only with each setpoint.
+fn build_setpoint_timer_bench() -> Bench {
+    let text = "extends = 'sunspec-704'\nstart = []\nsetpoint = [\
+        { point = '704.WSetRvrtTms', value = 'watchdog_s' }, { point = '704.WSet', value = 'power' }]";
+    Bench::new(DeviceDescription::parse(text).unwrap(), false)
+}
+
+#[test]
+fn timer_in_the_setpoint_is_doubled_while_the_device_refuses_it() {
+    let mut bench = build_setpoint_timer_bench();
+    bench.battery.filter_request = Box::new(|request| {
+        matches!(request, Request::Write { address, values }
+            if address + 1 == get_address("704.WSetRvrtTms") && values[1] < 3)
+        .then_some(Exception::ILLEGAL_VALUE)
+    });
+    bench.collect_readings(4);
+    let readings = bench.collect_readings(30);
+    assert!(readings.iter().all(|reading| reading.is_operating));
+    assert_eq!(bench.battery.get_point("704.WSetRvrtTms"), 4);
+}
+
+#[test]
+fn timer_in_the_setpoint_is_read_back() {
+    let mut bench = build_setpoint_timer_bench();
+    bench.battery.alter_registers = |device| device.set_point("704.WSetRvrtTms", 30);
+    bench.collect_readings(12);
+    assert_eq!(bench.driver.status.watchdog, Some(Duration::from_secs(30)));
+}
+
+#[test]
 fn strings_are_read_in_parts_of_max_read_count() {
     let description = DeviceDescription::parse("extends = 'sunspec-704'\nmax_read_count = 10");
     let mut bench = Bench::new(description.unwrap(), false);
