@@ -12,6 +12,8 @@ const ONE_WAY_EFFICIENCY: f64 = 0.95;
 const MIN_ROUND_TRIP_EFFICIENCY: f64 = 0.6;
 /// The coarsest resolution of a charge reading, assumed until the readings show a finer one.
 pub(crate) const MAX_STEP_PERCENT: f64 = 1.0;
+/// A charge reading may be this old, so it can still show the power before a reversal.
+pub(crate) const MAX_LEVEL_DELAY: Duration = Duration::from_secs(90);
 /// A reading further than this from the estimate is a glitch or a recalibration.
 const MAX_INNOVATION_PERCENT: f64 = 1.25;
 /// A jump that lasts this long is a recalibration.

@@ -240,3 +240,35 @@ fn charge_level_tells_a_reversed_meter_from_two_wrong_signs() {
         );
     }
 }
+
+#[test]
+fn late_charge_level_tells_a_reversed_meter_from_two_wrong_signs() {
+    for delay_poll_count in (500..=8_500).step_by(500) {
+        for has_wrong_signs in [false, true] {
+            let mut model = create_model(Inverter {
+                dead_time_s: 1.2,
+                lag_s: 0.3,
+                reading_refresh_s: 3.0,
+                reading_noise_percent: 0.2,
+                ..Inverter::IDEAL
+            });
+            let mut levels = std::collections::VecDeque::new();
+            let outcome = commission_model(&mut model, None, 1, |reading| {
+                std::mem::swap(&mut reading.discharged_energy, &mut reading.charged_energy);
+                levels.push_front(reading.charge.get_percent());
+                levels.truncate(delay_poll_count + 1);
+                let percent = *levels.back().unwrap();
+                reading.charge = nexbridge_types::OffsetCharge::from_percent(if has_wrong_signs {
+                    100.0 - percent
+                } else {
+                    percent
+                });
+            });
+            assert_eq!(
+                outcome.err().map(|check| check.kind),
+                has_wrong_signs.then_some(CheckKind::Sign),
+                "delay of {delay_poll_count} polls"
+            );
+        }
+    }
+}

@@ -1,6 +1,7 @@
 use crate::device::Device;
 use crate::limits::OwnerLimits;
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, OffsetCharge, Power};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// One second at the rating moves 100 Wh, or 0.1 points.
@@ -15,6 +16,9 @@ struct Bench {
     efficiency: f64,
     reading: BatteryReading,
     read_charge: fn(f64) -> f64,
+    charge_delay_s: usize,
+    /// The levels of the last `charge_delay_s`, newest first.
+    past_levels: VecDeque<f64>,
     has_frozen_energy: bool,
     /// Converts the discharged and the charged energy to the counts of the two registers.
     count_energy: fn([i64; 2]) -> [i64; 2],
@@ -33,6 +37,8 @@ impl Bench {
             efficiency: round_trip_efficiency.sqrt(),
             reading: BatteryReading::default(),
             read_charge,
+            charge_delay_s: 0,
+            past_levels: VecDeque::new(),
             has_frozen_energy: false,
             count_energy: |energies_wh| energies_wh,
         };
@@ -51,7 +57,10 @@ impl Bench {
             self.reading.charged_energy.0 += counts_wh[1];
         }
         self.reading.power = Power(power_w as i64);
-        self.reading.charge = OffsetCharge::from_percent((self.read_charge)(self.level_percent));
+        self.past_levels.push_front(self.level_percent);
+        self.past_levels.truncate(self.charge_delay_s + 1);
+        let delayed_percent = *self.past_levels.back().unwrap();
+        self.reading.charge = OffsetCharge::from_percent((self.read_charge)(delayed_percent));
         self.device.poll_write(self.now, self.reading.power, true);
         self.now += Duration::from_secs(1);
         self.device.handle_reading(self.now, Some(self.reading));
@@ -155,9 +164,35 @@ fn battery_whose_level_moves_against_its_power_is_latched_off() {
     let mirrors: [fn(f64) -> f64; 2] = [|level| 100.0 - level, |level| 100.0 - level.round()];
     for read_charge in mirrors {
         let mut bench = Bench::new(0.9, read_charge);
+        (0..100).for_each(|_| bench.run_second(0.0));
         while bench.device.get_learned_limits().latch.is_none() {
             bench.run_second(RATING_W / 2.0);
             assert!(bench.level_percent > 47.0);
+        }
+    }
+}
+
+#[test]
+fn mirrored_level_latches_a_new_site_once_no_delay_explains_it() {
+    let mut bench = Bench::new(0.9, |level| 100.0 - level);
+    (0..115).for_each(|_| bench.run_second(RATING_W / 2.0));
+    assert!(bench.device.get_learned_limits().latch.is_some());
+}
+
+#[test]
+fn late_level_does_not_latch_a_battery_off() {
+    for (delay_s, half_period_s) in [(15, 18), (40, 30), (80, 85), (90, 200)] {
+        for restart_s in [0, half_period_s] {
+            let mut bench = Bench::new(0.9, |level| level);
+            bench.charge_delay_s = delay_s;
+            for second in 0..4 * half_period_s {
+                if second == restart_s {
+                    bench.device = Device::new(*bench.device.get_nameplate());
+                }
+                bench.run_second(RATING_W * [1.0, -1.0][second / half_period_s % 2]);
+            }
+            let latch = bench.device.get_learned_limits().latch;
+            assert_eq!(latch, None, "delay {delay_s} s, restart at {restart_s} s");
         }
     }
 }

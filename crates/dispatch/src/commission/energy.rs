@@ -1,6 +1,7 @@
 //! Compares the energy registers with the integral of the power register.
 
 use super::{Check, CheckKind};
+use crate::charge_filter::MAX_LEVEL_DELAY;
 use nexbridge_types::BatteryReading;
 
 const RELATIVE_TOLERANCE: f64 = 0.1;
@@ -25,8 +26,10 @@ pub(super) struct EnergyCheck {
     travel_w: f64,
     /// The sum of the power times the change of the registers' net energy. It is negative if they are exchanged.
     correlation: f64,
-    /// The charge level at which the wait for its next change began.
-    reference_percent: Option<f64>,
+    /// The step's time at which the wait for a change of the charge level began.
+    wait_start_s: Option<f64>,
+    /// The last level that may predate that time.
+    reference_percent: f64,
     /// Whether that change had the direction of the power.
     is_sign_confirmed: bool,
 }
@@ -38,7 +41,8 @@ impl EnergyCheck {
             integrals_wh: [0.0; 2],
             travel_w: 0.0,
             correlation: 0.0,
-            reference_percent: None,
+            wait_start_s: None,
+            reference_percent: 0.0,
             is_sign_confirmed: false,
         }
     }
@@ -68,12 +72,17 @@ impl EnergyCheck {
             return Ok(true);
         }
         let percent = reading.charge.get_percent();
-        let rise_percent = percent - *self.reference_percent.get_or_insert(percent);
+        let wait_s = time_s - *self.wait_start_s.get_or_insert(time_s);
+        // A late level still shows the earlier steps, whose directions alternate.
+        if wait_s <= MAX_LEVEL_DELAY.as_secs_f64() {
+            self.reference_percent = percent;
+        }
+        let rise_percent = percent - self.reference_percent;
         let agreement = -rise_percent * reading.power.0 as f64;
         self.is_sign_confirmed = agreement > 0.0;
         let cause = if agreement < 0.0 {
             "and so does the charge level; reverse both --battery-sign and --meter-sign"
-        } else if agreement == 0.0 && time_s > MAX_SIGN_HOLD_S {
+        } else if agreement == 0.0 && wait_s > MAX_LEVEL_DELAY.as_secs_f64() + MAX_SIGN_HOLD_S {
             "and the charge level has not moved to show which is right; repeat the test with a higher --test-power-kw"
         } else {
             return Ok(self.is_sign_confirmed);
@@ -86,7 +95,7 @@ impl EnergyCheck {
 
     /// Whether [`Self::poll_sign`] is waiting for a change of the charge level.
     pub fn is_awaiting_level(&self) -> bool {
-        self.reference_percent.is_some() && self.correlation < 0.0 && !self.is_sign_confirmed
+        self.wait_start_s.is_some() && self.correlation < 0.0 && !self.is_sign_confirmed
     }
 
     pub fn compare_registers(&self, last: &BatteryReading, refresh_s: f64) -> Result<Check, Check> {

@@ -7,7 +7,7 @@ use nexbridge_types::{BatteryReading, Instant, Nameplate};
 use std::ops::RangeInclusive;
 
 use super::READING_TIMEOUT;
-use crate::charge_filter::MAX_STEP_PERCENT;
+use crate::charge_filter::{MAX_LEVEL_DELAY, MAX_STEP_PERCENT};
 
 /// Losses cannot reverse a power above this share of the rating.
 const MIN_POWER_SHARE: f64 = 0.05;
@@ -28,10 +28,13 @@ struct Window {
 pub(super) struct DirectionMonitor {
     window: Option<Window>,
     mirrored_window_count: u32,
+    /// The latest times at which the battery may have charged and discharged.
+    moved_at: [Instant; 2],
 }
 
 impl DirectionMonitor {
-    /// Returns whether the level has mirrored the power in enough consecutive windows.
+    /// Returns whether the level has mirrored the power in enough consecutive windows, and no delay of the level
+    /// explains that.
     pub fn handle_reading(
         &mut self,
         now: Instant,
@@ -45,11 +48,16 @@ impl DirectionMonitor {
             read_at: now,
         };
         let is_usable = power.abs() > MIN_POWER_SHARE * nameplate.get_rating().0 as f64;
-        let Some(window) = (self.window.as_mut()).filter(|window| {
-            is_usable
-                && window.discharged_wh * power >= 0.0
-                && now - window.read_at <= READING_TIMEOUT
-        }) else {
+        let is_continuous =
+            (self.window).is_some_and(|window| now - window.read_at <= READING_TIMEOUT);
+        if !is_continuous {
+            self.moved_at = [now; 2];
+        } else if is_usable {
+            self.moved_at[usize::from(power > 0.0)] = now;
+        }
+        let Some(window) = (self.window.as_mut())
+            .filter(|window| is_usable && is_continuous && window.discharged_wh * power >= 0.0)
+        else {
             self.window = Some(new_window);
             return false;
         };
@@ -64,6 +72,9 @@ impl DirectionMonitor {
         let is_mirrored = MIRROR_RATIOS.contains(&(rise_wh / window.discharged_wh));
         self.mirrored_window_count = u32::from(is_mirrored) * (self.mirrored_window_count + 1);
         self.window = Some(new_window);
+        let reversed_at = self.moved_at[usize::from(power < 0.0)];
+        // The reversal and the change of the level may each have happened anywhere between two polls.
         self.mirrored_window_count >= MIN_MIRRORED_WINDOW_COUNT
+            && now - reversed_at > MAX_LEVEL_DELAY + 2 * READING_TIMEOUT
     }
 }

@@ -212,3 +212,49 @@ fn known_issue_local_control_at_the_last_power_without_energy_registers() {
     let time_s = bench.measure_response(30.0, 0.5, 0.001);
     assert!(time_s < 10.0, "the power is offered after {time_s} s");
 }
+
+/// The lanes of an offer are bounded by the enrolled ratings.
+#[test]
+#[should_panic(expected = "the offer covers")]
+fn known_issue_local_control_above_the_enrolled_rating() {
+    let mut bench = build_ideal_bench();
+    bench.alter_write = |_| Power(RATING as i64);
+    bench.alter_reading = |reading| {
+        (reading.is_operating, reading.power.0) = (false, reading.power.0 * 3 / 2);
+    };
+    bench.run(15.0);
+    let share = bench.get_assignment() / RATING;
+    assert!(share > 1.49, "the offer covers {share} of 1.5 ratings");
+}
+
+#[test]
+fn site_that_starts_drained_becomes_idle_despite_meter_noise_and_offset() {
+    for inverter in INVERTERS {
+        let mut bench = Bench::new(build_parameters(inverter, 1), None);
+        bench.device = Device::new(*bench.device.get_nameplate());
+        bench.device.set_drained(true);
+        bench.alter_reading = |reading| reading.power.0 += 10_000;
+        let mut is_confirmed = false;
+        bench.measure_time_until(15.0, |bench| {
+            is_confirmed |= bench.device.has_stayed_idle(bench.now);
+            true
+        });
+        assert!(is_confirmed, "{inverter:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the battery is back in service after")]
+fn known_issue_stuck_battery_with_a_deadband_returns_late() {
+    let mut bench = build_ideal_bench();
+    bench.alter_write = |_| Power::ZERO;
+    bench.set_share(0.5);
+    bench.run(30.0);
+    assert!(bench.device.is_stuck());
+    bench.alter_write = |power| Power(power.0 * i64::from(power.0.abs() >= 5_000));
+    let time_s = bench.measure_response(120.0, 0.5, 0.005);
+    assert!(
+        time_s < 30.0,
+        "the battery is back in service after {time_s} s"
+    );
+}
