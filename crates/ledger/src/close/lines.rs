@@ -64,6 +64,7 @@ pub struct Line {
     pub due: Cents,
     /// The most that the member can still owe for what it has not stated.
     pub max_owed: Cents,
+    /// An amount that is kept from the earlier close keeps its scope.
     pub scope: Scope,
 }
 
@@ -85,6 +86,7 @@ pub struct Closing {
 
 /// The members' accounts of a period, or of a month of release 0.1.0.
 pub(super) struct Part {
+    pub period: Option<Period>,
     /// By member, like `accounts`.
     pub weights_kwh: Vec<u64>,
     /// Weight times intervals, by which the operator's payment is divided.
@@ -93,14 +95,30 @@ pub(super) struct Part {
     pub has_ended: bool,
 }
 
+fn compute_position_picos(account: &Account, is_forced: bool) -> i128 {
+    let share_picos = account.unfiled_share.money_picos;
+    account.position.money_picos - if is_forced { share_picos } else { 0 }
+}
+
+/// Whether `previous` may rest on a statement of the member at `index` that a forced close lacks.
+fn has_lost_statement(parts: &[Part], index: usize, previous: &PreviousAmount) -> bool {
+    let is_covered = |part: &&Part| {
+        (previous.scope.zip(part.period)).is_none_or(|(scope, period)| scope.has_period(period))
+    };
+    let mut accounts = parts
+        .iter()
+        .filter(is_covered)
+        .map(|part| &part.accounts[index]);
+    let positions = (accounts.clone()).map(|account| compute_position_picos(account, true));
+    previous.position != Some(Cents::from_picos(positions.sum()))
+        && accounts.any(|account| account.defect.map(Defect::get_status) == Some(Status::Missing))
+}
+
 /// Returns each member's position and its part of the pool, both exact.
 fn sum_parts(parts: &[Part], site_count: usize, is_forced: bool) -> Vec<[i128; 2]> {
     let mut sums = vec![[0; 2]; site_count];
     for part in parts {
-        let compute_position = |account: &Account| {
-            let share_picos = account.unfiled_share.money_picos;
-            account.position.money_picos - if is_forced { share_picos } else { 0 }
-        };
+        let compute_position = |account| compute_position_picos(account, is_forced);
         let positions: Vec<_> = part.accounts.iter().map(compute_position).collect();
         let shares = divide_by_weight(-positions.iter().sum::<i128>(), &part.weights_kwh);
         for (index, [position, share]) in sums.iter_mut().enumerate() {
@@ -167,26 +185,23 @@ pub(super) fn build_closing(
     };
     for (index, &site) in sites.iter().enumerate() {
         let mut line = Line::new(Some(site), is_final, scope);
-        let PreviousAmount {
-            total: previous,
-            pool_share: previous_pool_share,
-            ..
-        } = options
-            .previous_amounts
-            .get(&site)
-            .copied()
-            .unwrap_or_default();
+        let previous_amount = (options.previous_amounts.get(&site).copied()).unwrap_or_default();
+        let previous = previous_amount.total;
         // The earlier close may have had the evidence that this one lacks.
         let is_partial = has_gap
             || match defects[index].map(Defect::get_status) {
                 Some(Status::Provisional) => !is_forced,
-                status => status == Some(Status::Missing),
+                Some(Status::Missing) => {
+                    !is_forced || has_lost_statement(parts, index, &previous_amount)
+                }
+                _ => false,
             };
         let is_held_back = (is_partial && previous != Cents::ZERO)
             || defects[index].is_some_and(|defect| defect.is_amount_withheld(is_forced));
         let mut unbilled_picos = 0;
         if is_held_back {
             line.position = previous;
+            line.scope = previous_amount.scope.unwrap_or(scope);
             let positions = parts
                 .iter()
                 .map(|part| part.accounts[index].position.money_picos);
@@ -197,7 +212,7 @@ pub(super) fn build_closing(
             line.pool_share = if is_pool_shared {
                 totals[index] - line.position
             } else {
-                previous_pool_share
+                previous_amount.pool_share
             };
         }
         let accounts = parts.iter().map(|part| &part.accounts[index]);

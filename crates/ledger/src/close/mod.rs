@@ -73,8 +73,10 @@ pub fn close_month(
         ),
         periods: (headers.first().zip(headers.last()))
             .map(|(first, last)| [first.period, last.period]),
+        is_open: headers.last().is_some_and(|last| !last.is_period_end),
     };
-    check_previous_scope(scope, options)?;
+    let mut coverage = check_coverage(&manifest.parameters, evidence, &headers, options);
+    check_previous_scope(scope, !coverage.gaps.is_empty(), options)?;
     // The opening balances are in the log's first period, and cancel the masks in the old statements.
     let has_migration = headers.first().is_some_and(|header| header.period == 0)
         && (manifest
@@ -107,7 +109,6 @@ pub fn close_month(
         )
     };
     let mut parts = Vec::from_iter(headers.iter().map(build_part));
-    let mut coverage = check_coverage(&manifest.parameters, evidence, &headers, options);
     let weights_kwh =
         (sites.iter()).map(|site| v1_records.get_weight_kwh(manifest, *site, upgrade_revision));
     if has_migration {
@@ -156,12 +157,18 @@ pub fn close_month(
     Ok(build_closing(&sites, &parts, coverage, scope, options))
 }
 
-/// The column `due` would reverse any amount that was settled for another time.
-fn check_previous_scope(current: Scope, options: &CloseOptions) -> Result<(), CloseError> {
+/// The column `due` would reverse any amount that was settled for another time. A close with a gap keeps
+/// the previous amounts.
+fn check_previous_scope(
+    current: Scope,
+    has_gap: bool,
+    options: &CloseOptions,
+) -> Result<(), CloseError> {
     let mut scopes = (options.previous_amounts.values()).filter_map(|amount| amount.scope);
     let is_outside = |previous: &Scope| {
         previous.month != current.month
             || (options.period.is_some() && previous.periods != current.periods)
+            || (!has_gap && previous.exceeds(current))
     };
     match scopes.find(is_outside) {
         Some(previous) => Err(CloseError::DifferentScope { previous, current }),
@@ -216,6 +223,7 @@ fn build_period_part(
     options: &CloseOptions,
 ) -> Part {
     let mut part = Part {
+        period: Some(header.period),
         weights_kwh: Vec::new(),
         payment_weights: Vec::new(),
         accounts: Vec::new(),
@@ -256,6 +264,7 @@ fn build_v1_part(records: &V1Records, sites: &[NodeId], weights_kwh: Vec<u64>) -
         account
     };
     Part {
+        period: None,
         payment_weights: weights_kwh.clone(),
         weights_kwh,
         accounts: sites.iter().map(build_account).collect(),

@@ -12,6 +12,7 @@ use std::path::Path;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PreviousAmount {
     pub total: Cents,
+    pub position: Option<Cents>,
     /// The part of `total` that is from the pool.
     pub pool_share: Cents,
     /// Releases 0.1.0 and 0.2.0 wrote none.
@@ -22,7 +23,7 @@ pub fn read_previous_amounts(path: &Path) -> Result<BTreeMap<NodeId, PreviousAmo
     let mut amounts = BTreeMap::new();
     let columns = Columns {
         required: &["site_id", "amount"],
-        optional: &["pool_share", "scope"],
+        optional: &["position", "pool_share", "scope"],
     };
     read_columns(path, columns, MAX_SITE_COUNT + 1, |row| {
         if row.get_text("site_id").eq_ignore_ascii_case("pool") {
@@ -38,6 +39,9 @@ pub fn read_previous_amounts(path: &Path) -> Result<BTreeMap<NodeId, PreviousAmo
         let amount = PreviousAmount {
             scope: scope_text.map(parse_scope).transpose()?,
             total: to_cents(row.get_number("amount", range.clone())?),
+            position: row
+                .get_optional_number("position", range.clone())?
+                .map(to_cents),
             pool_share: (row.get_optional_number("pool_share", range)?)
                 .map_or(Cents::ZERO, to_cents),
         };

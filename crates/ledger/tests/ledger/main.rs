@@ -6,6 +6,7 @@ mod completeness;
 mod owner;
 #[cfg(target_os = "linux")]
 mod power_loss;
+mod previous;
 mod rebuild;
 mod removal;
 mod repair;

@@ -1,0 +1,79 @@
+//! Sequences of closes, in which each gets its predecessor's output as `--previous`.
+
+use crate::books::{Books, build_example};
+use crate::close::{build_options, get_month, list_cents, write_statements};
+use crate::completeness::{build_forced_options, close_with_gateways};
+use nexbridge_ledger::close::{
+    CloseError, CloseOptions, Closing, Evidence, close_month, read_previous_amounts,
+};
+use nexbridge_ledger::export::{Format, write_rows};
+use nexbridge_ledger::{Cents, FleetKeys};
+use std::fs::File;
+
+fn add_previous(books: &Books, previous: &Closing, options: CloseOptions) -> CloseOptions {
+    let path = books.directory.path().join("previous.csv");
+    write_rows(&previous.lines, Format::Csv, File::create(&path).unwrap()).unwrap();
+    CloseOptions {
+        previous_amounts: read_previous_amounts(&path).unwrap(),
+        ..options
+    }
+}
+
+#[test]
+fn forced_close_bills_a_missing_member_of_which_the_previous_one_knew_no_more() {
+    let mut books = build_example(|_, clearing| clearing.is_period_end = true);
+    books.entries[0].pop();
+    let close = |options: &CloseOptions| close_with_gateways(&books, &[], 0, options);
+    let build_final_options = || CloseOptions {
+        operator_payment: Cents(8000),
+        ..build_forced_options()
+    };
+    let expected = list_cents(&close(&build_final_options()), |line| line.amount);
+    let first_period = close(&CloseOptions {
+        period: Some(0),
+        ..build_options()
+    });
+    let unforced = close(&add_previous(&books, &first_period, build_options()));
+    for previous in [first_period, unforced, close(&build_forced_options())] {
+        assert_ne!(previous.lines[0].amount, Cents::ZERO);
+        let closing = close(&add_previous(&books, &previous, build_final_options()));
+        assert_eq!(list_cents(&closing, |line| line.amount), expected);
+    }
+}
+
+#[test]
+fn amount_from_a_file_survives_several_closes_without_it() {
+    let mut books = build_example(|_, _| {});
+    let mut closing = close_with_gateways(&books, &[], 0, &build_options());
+    books.entries[0].pop();
+    for options in [
+        build_options(),
+        build_forced_options(),
+        build_forced_options(),
+    ] {
+        closing = close_with_gateways(&books, &[], 0, &add_previous(&books, &closing, options));
+        assert_eq!(closing.lines[0].amount, Cents(2400));
+    }
+}
+
+#[test]
+fn files_that_are_older_than_the_previous_close_are_refused() {
+    let books = build_example(|_, clearing| clearing.is_period_end = true);
+    let previous = close_with_gateways(&books, &[], 0, &build_options());
+    // The files end within period 1, or with period 0.
+    for receipt_count in [3, 2] {
+        let mut books = build_example(|index, clearing| clearing.is_period_end = index == 0);
+        (books.entries.iter_mut()).for_each(|entries| entries.truncate(receipt_count));
+        let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+        let mut evidence = Evidence::new(&keys);
+        evidence.add_files(&write_statements(&books, &[0, 1, 2, 3]), get_month());
+        let close = |options| close_month(&books.fleet.manifest, &evidence, &options);
+        let result = close(add_previous(&books, &previous, build_options()));
+        assert!(
+            matches!(result, Err(CloseError::DifferentScope { .. })),
+            "receipt_count = {receipt_count}"
+        );
+        let older = close(build_options()).unwrap();
+        assert!(close(add_previous(&books, &older, build_options())).is_ok());
+    }
+}
