@@ -1,6 +1,6 @@
 //! The CSV file of `prices import`.
 
-use super::start_time::{Conventions, StartTime};
+use super::start_time::{Conventions, StartTime, find_first_interval, resolve_repeated_times};
 use jiff::tz::TimeZone;
 use nexbridge_settlement::gateway::PriceChange;
 use nexbridge_settlement::{Price, Schedule};
@@ -91,25 +91,21 @@ pub fn read_price_file(
     let conventions = Conventions::from_texts(&texts);
     let parse_start = |text: &str| StartTime::parse_with_format(text, zone, conventions);
     let starts = Vec::from_iter(texts.iter().filter_map(|text| parse_start(text).ok()));
-    let steps = (starts.windows(2)).map(|pair| pair[1].earlier.cmp(&pair[0].earlier) as i64);
-    let is_descending = steps.sum::<i64>() < 0;
+    let mut times = resolve_repeated_times(&starts).into_iter();
     let mut rows = BTreeMap::new();
-    let mut previous_time = None;
     read_columns(path, COLUMNS, MAX_ROW_COUNT, |row| {
+        if rows.is_empty() {
+            row.check_title(|cell| parse_start(cell).is_ok())?;
+        }
         let energy_price = parse_price_cell(row, PriceKind::Energy)?;
         let throughput_price = parse_price_cell(row, PriceKind::Throughput)?;
-        let start = parse_start(row.get_text("start_time"))
-            .map_err(|reason| row.reject_value("start_time", reason))?;
-        // A list in local time has the repeated hour twice, in order.
-        let is_later = if is_descending {
-            previous_time.is_none_or(|time| time > start.later)
-        } else {
-            previous_time >= Some(start.earlier)
-        };
-        let time = if is_later { start.later } else { start.earlier };
-        previous_time = Some(time);
+        let reject_time = |reason| row.reject_value("start_time", reason);
+        parse_start(row.get_text("start_time")).map_err(reject_time)?;
+        let time = times
+            .next()
+            .ok_or_else(|| reject_time("has changed while the file was read"))?;
         let change = PriceChange {
-            first_interval: schedule.get_first_interval_from(time),
+            first_interval: find_first_interval(schedule, time).map_err(reject_time)?,
             energy_price,
             throughput_price,
         };
@@ -181,6 +177,65 @@ mod tests {
                 [(0, Some(45_500)), (4, Some(-3_000)), (8, Some(0))],
                 "{text}"
             );
+        }
+    }
+
+    #[test]
+    fn time_after_the_last_interval_is_refused() {
+        let schedule = Schedule {
+            origin: FleetTime(0),
+            interval_ms: 10_000,
+        };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(
+            file.path(),
+            "start_time,price_per_mwh\n9999-01-01T00:00Z,5\n",
+        )
+        .unwrap();
+        let error = read_price_file(file.path(), schedule, None).unwrap_err();
+        assert!(
+            error
+                .to_string()
+                .contains("after the fleet's last interval"),
+            "{error}"
+        );
+    }
+
+    #[test]
+    fn order_of_the_rows_does_not_move_the_repeated_hour() {
+        for (rows, expected) in [
+            (
+                "2027-10-31 03:00,7\n2027-10-31 02:00,5\n",
+                &[(0, 5), (8, 7)][..],
+            ),
+            (
+                "2027-10-31 03:00,7\n2027-10-31 02:30,5\n",
+                &[(2, 5), (8, 7)],
+            ),
+            (
+                "2027-11-03 00:00,9\n2027-11-02 00:00,9\n2027-11-01 00:00,9\n2027-10-31 02:00,5\n2027-10-31 02:00,6\n2027-10-31 03:00,7\n",
+                &[(0, 5), (4, 6), (8, 7), (92, 9), (188, 9), (284, 9)],
+            ),
+        ] {
+            let expected = expected
+                .iter()
+                .map(|(interval, price)| (*interval, Some(price * 1_000)));
+            let text = format!("start_time,price_per_mwh\n{rows}");
+            assert_eq!(read_changes(&text, true), Ok(expected.collect()), "{rows}");
+        }
+    }
+
+    #[test]
+    fn price_rows_above_the_header_are_refused() {
+        let table = "start_time,throughput_price_per_mwh\n2027-10-31T01:00Z,3\n";
+        for (title, is_refused) in [
+            ("2027-10-31T00:00Z,45\n", true),
+            ("start_time;price\n2027-10-31T00:00Z;45,5\n\n", true),
+            ("Exported,2027-10-30T12:00Z\n2027-10-31\nRows,1\n", false),
+        ] {
+            let error = read_changes(&format!("{title}{table}"), true).err();
+            let has_cause = error.map(|error| error.contains("above this header"));
+            assert_eq!(has_cause, is_refused.then_some(true), "{title}");
         }
     }
 

@@ -14,7 +14,7 @@ use nexbridge_settlement::{Price, Schedule};
 use nexbridge_tables::table::format_number;
 use nexbridge_types::FleetTime;
 use nexbridged::gateway::{ConnectionArguments, OperatorArguments};
-use start_time::StartTime;
+use start_time::{StartTime, find_first_interval};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -74,13 +74,14 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             let schedule = Schedule::new(&options.operator.connection.read_parameters()?);
             let parse_from = |text: String| {
                 let time = StartTime::parse(&text, options.time_zone.as_ref())
-                    .and_then(StartTime::require_unique);
+                    .and_then(StartTime::require_unique)
+                    .and_then(|time| find_first_interval(schedule, time));
                 time.map_err(|reason| anyhow::anyhow!("--from `{text}` {reason}"))
             };
             let from = from.map(parse_from).transpose()?;
             let now = fetch_fleet_time(&options.operator.connection)?;
             let change = PriceChange {
-                first_interval: schedule.get_first_interval_from(from.unwrap_or(now)),
+                first_interval: from.unwrap_or(schedule.get_first_interval_from(now)),
                 energy_price: price.map(Price),
                 throughput_price: throughput_price_per_kwh.map(Price),
             };

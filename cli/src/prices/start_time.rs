@@ -4,6 +4,7 @@ use jiff::Timestamp;
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::TimeZone;
+use nexbridge_settlement::{Interval, Schedule};
 use nexbridge_types::FleetTime;
 
 /// No time zone is further west.
@@ -147,4 +148,45 @@ impl StartTime {
             .then_some(self.earlier)
             .ok_or("occurs twice in that time zone; append its UTC offset")
     }
+}
+
+/// Returns the first interval that starts at or after `time`.
+pub fn find_first_interval(schedule: Schedule, time: FleetTime) -> Result<Interval, &'static str> {
+    Some(schedule.get_first_interval_from(time))
+        .filter(|interval| *interval < Interval::MAX)
+        .ok_or("is after the fleet's last interval; check the year")
+}
+
+/// Returns one time for each of `starts`. A list in local time has the repeated hour twice, in the
+/// direction that the nearest other row shows. A time that it has only once is the earlier one.
+pub fn resolve_repeated_times(starts: &[StartTime]) -> Vec<FleetTime> {
+    let mut times = Vec::new();
+    for run in starts.chunk_by(|a, b| a.earlier != a.later && b.earlier != b.later) {
+        let (index, first) = (times.len(), run[0].earlier);
+        let [before, after] = [index.checked_sub(1), Some(index + run.len())]
+            .map(|index| Some(starts.get(index?)?.earlier));
+        let neighbors = [
+            before.map(|time| (time, time > first)),
+            after.map(|time| (time, time < first)),
+        ];
+        let nearest =
+            (neighbors.into_iter().flatten()).min_by_key(|(time, _)| time.0.abs_diff(first.0));
+        let steps = (run.windows(2)).map(|pair| pair[1].earlier.cmp(&pair[0].earlier) as i64);
+        let is_descending =
+            nearest.map_or(steps.sum::<i64>() < 0, |(_, is_descending)| is_descending);
+        let (mut ascending, mut previous) = (run.to_vec(), before);
+        if is_descending {
+            ascending.reverse();
+            previous = after;
+        }
+        for start in ascending {
+            let is_later =
+                previous.is_some_and(|time| (start.earlier..=start.later).contains(&time));
+            times.push(*previous.insert(if is_later { start.later } else { start.earlier }));
+        }
+        if is_descending {
+            times[index..].reverse();
+        }
+    }
+    times
 }

@@ -85,6 +85,8 @@ impl Columns<'_> {
 
 struct Table<'a> {
     path: &'a Path,
+    /// The text above the header.
+    title: &'a str,
     /// The text from the header on.
     text: &'a str,
     separator: u8,
@@ -101,7 +103,7 @@ impl<'a> Table<'a> {
         let mut candidates = Vec::new();
         let mut offset = 0;
         for (line, header_line) in text.split_inclusive('\n').take(MAX_HEADER_LINE).zip(1..) {
-            let text = &text[offset..];
+            let (title, text) = text.split_at(offset);
             offset += line.len();
             for separator in SEPARATORS {
                 if let Some((header, _)) = parse_records(text, separator).next()
@@ -109,6 +111,7 @@ impl<'a> Table<'a> {
                 {
                     candidates.push(Self {
                         path,
+                        title,
                         text,
                         separator,
                         header_line,
@@ -270,6 +273,28 @@ impl Row<'_> {
             .and_then(|index| self.record.get(index))
             .unwrap_or("")
             .trim()
+    }
+
+    /// Fails if a line above the header has a cell that satisfies `is_key` and another that is a number.
+    pub fn check_title(&self, is_key: impl Fn(&str) -> bool) -> Result<(), FileError> {
+        let table = self.table;
+        let is_number = |cell: &str| {
+            parse_number(cell, '.')
+                .or(parse_number(cell, ','))
+                .is_some()
+        };
+        let mut records =
+            (SEPARATORS.into_iter()).flat_map(|separator| parse_records(table.title, separator));
+        let has_data = records.any(|(record, _)| {
+            let (keys, others): (Vec<_>, Vec<_>) =
+                record.iter().map(str::trim).partition(|cell| is_key(cell));
+            !keys.is_empty() && others.into_iter().any(is_number)
+        });
+        if has_data {
+            let message = "rows of data are above this header; keep one table per file, with its header first";
+            return Err(FileError::new(table.path, message).at_line(table.header_line));
+        }
+        Ok(())
     }
 
     /// The normalized names of all columns of the file.
