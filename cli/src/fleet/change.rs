@@ -1,8 +1,9 @@
 //! The `nexbridge fleet` commands that sign, publish and export revisions of the manifest.
 
 use super::{DirectoryArgument, parse_public_key};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use nexbridge_fleet::authority::Authority;
+use nexbridge_fleet::build::FIRST_REVISION;
 use nexbridge_fleet::change::Change;
 use nexbridge_fleet::enrollment::read_enrollment;
 use nexbridge_fleet::host::remove_retired_nodes;
@@ -22,6 +23,8 @@ use std::path::PathBuf;
 
 /// The fleet time in a status may lag a correct clock by this much.
 const MAX_STATUS_AGE_MS: u64 = 2_000;
+/// The gateways that answer a later command may lack that revision.
+const PUBLISHED_REVISION_FILE_NAME: &str = "published-revision";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -256,7 +259,7 @@ pub fn commit_change(change: Change, options: &ChangeOptions) -> Result<()> {
         export_node_manifest(&authority, id)?;
     }
     if let Some(state) = state {
-        correct_revision_time(&mut authority, state)?;
+        correct_revision_time(&mut authority, state, &options.connection)?;
     }
     match client {
         Some(client) => publish_updates(&authority, &client, &options.connection),
@@ -301,9 +304,24 @@ fn check_gateway_revisions(
         }))
 }
 
+/// Returns the newest revision that a gateway has accepted from this directory, or zero.
+fn read_published_revision(connection: &ConnectionArguments) -> Result<u64> {
+    let path = connection.fleet.join(PUBLISHED_REVISION_FILE_NAME);
+    if !path.try_exists()? {
+        return Ok(0);
+    }
+    let read_number = || -> Result<u64> { Ok(std::fs::read_to_string(&path)?.trim().parse()?) };
+    read_number().with_context(|| format!("cannot read {}", path.display()))
+}
+
 /// Signs an empty revision at the fleet time if the newest one would apply only in a later interval, or if
 /// an unpublished forced removal is dated in another interval. The close pays its member up to that time.
-fn correct_revision_time(authority: &mut Authority, state: PublicationState) -> Result<()> {
+fn correct_revision_time(
+    authority: &mut Authority,
+    state: PublicationState,
+    connection: &ConnectionArguments,
+) -> Result<()> {
+    let published_revision = state.revision.max(read_published_revision(connection)?);
     let manifest = authority.get_manifest();
     let (schedule, revision) = (
         Schedule::new(&manifest.parameters),
@@ -314,14 +332,14 @@ fn correct_revision_time(authority: &mut Authority, state: PublicationState) -> 
     let has_misdated_removal = manifest
         .iterate_forced_removals()
         .any(|(_, removal_revision)| {
-            removal_revision > state.revision
+            removal_revision > published_revision
                 && (manifest.find_publication_time(removal_revision))
                     .is_none_or(|time| !current_intervals.contains(&schedule.get_interval(time)))
         });
     if has_misdated_removal
         || manifest.find_revision_before(schedule.get_end_time(latest_interval)) < revision
     {
-        let first_revision = state.revision + 1;
+        let first_revision = published_revision + 1;
         authority.commit_change_at(&Change::CorrectTime { first_revision }, state.fleet_time)?;
         println!(
             "Signed revision {} at the fleet time, because an earlier one is dated in another interval.",
@@ -338,7 +356,13 @@ pub fn publish_signed_revisions(
 ) -> Result<()> {
     let client = connection.create_client()?;
     if let Some(state) = check_gateway_revisions(authority, &client)? {
-        correct_revision_time(authority, state)?;
+        correct_revision_time(authority, state, connection)?;
+    }
+    if authority.get_manifest().parameters.revision == FIRST_REVISION {
+        println!(
+            "The manifest has not changed since `fleet init`, so there is nothing to publish."
+        );
+        return Ok(());
     }
     publish_updates(authority, &client, connection)
 }
@@ -380,6 +404,8 @@ fn publish_updates(
         is_published,
         "revision {revision} is saved, but no gateway has accepted it; retry with `nexbridge fleet publish`"
     );
+    let path = connection.fleet.join(PUBLISHED_REVISION_FILE_NAME);
+    nexbridge_fleet::replace_file(&path, format!("{revision}\n").as_bytes())?;
     for id in remove_retired_nodes(
         &FleetDirectory::new(&connection.fleet),
         authority.get_manifest(),

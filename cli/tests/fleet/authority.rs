@@ -129,3 +129,9 @@ fn gateway_whose_key_the_mesh_lacks_confirms_a_revision_only_once_it_has_forward
         (other_client.fetch_best_status()).is_ok_and(|(_, status)| status.manifest_revision == 2)
     });
 }
+
+#[test]
+fn unchanged_fleet_has_nothing_to_publish() {
+    let fleet = TestFleet::create(4, "--gateways 1");
+    assert!(fleet.run("fleet publish").contains("nothing to publish"));
+}

@@ -5,8 +5,10 @@ use crate::harness::{TestFleet, assert_contains, wait_until};
 use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::Change;
 use nexbridge_fleet::read_manifest;
+use nexbridge_gateway::api::Status;
 use nexbridge_types::{FleetTime, NodeId};
 use std::fs;
+use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
 const INTERVAL_MS: u64 = 8_000;
@@ -148,4 +150,30 @@ fn forced_removal_is_dated_by_its_publication() {
         let error_ms = time.unwrap().0 as i64 - start_ms;
         assert!(error_ms.abs() < 300_000, "{command}: error_ms = {error_ms}");
     }
+}
+
+#[test]
+fn publication_to_an_outdated_gateway_does_not_date_a_removal_again() {
+    let fleet = TestFleet::create(6, "--gateways 1 --settlement-interval 10");
+    let [current, outdated, published] =
+        ["fleet", "outdated", "published"].map(|name| fleet.get_path(name));
+    let copy = Command::new("cp")
+        .arg("-a")
+        .args([&current, &outdated])
+        .status();
+    assert!(copy.unwrap().success());
+    fleet.run("fleet up");
+    fleet.wait_for_sites(6);
+    fleet.run("fleet retire 5 --force");
+    let publication_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    fleet.run("fleet down");
+    fs::rename(&current, published).unwrap();
+    fs::rename(outdated, &current).unwrap();
+    fleet.run("fleet up");
+    wait_until("the interval of the removal has ended", || {
+        (fleet.fetch_json::<Status>("status --json"))
+            .is_some_and(|status| status.fleet_time_ms > publication_ms + 10_000)
+    });
+    let output = fleet.run("fleet publish --fleet published");
+    assert!(!output.contains("Signed revision"), "{output}");
 }
