@@ -21,7 +21,8 @@ pub struct Acknowledgement {
     /// The sum of `Receipt::sum_commitments` over the site's receipts of `period`, up to this one.
     pub period_sum: Commitment,
     /// Where the site's next receipt starts. After the opening receipt, it is the first interval in
-    /// which the site had a weight, or the current one if it had none.
+    /// which the site had a weight, or the current one if it had none. After a rebuild of the log, a site that
+    /// had joined before it starts with the period of its enrollment.
     pub next_interval: Interval,
     /// The site's weight in the period of `next_interval`.
     pub next_weight_kwh: u32,

@@ -1,6 +1,7 @@
 //! The gateways' pools and the transport, with scripted sites.
 
 mod fleet;
+mod joiners;
 mod old_state;
 mod publications;
 mod rebuild;

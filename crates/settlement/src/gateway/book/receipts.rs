@@ -8,6 +8,7 @@ use crate::gateway::tables::{
     UNRETURNED_SEQUENCES, read_last_receipt,
 };
 use crate::{Acknowledgement, Commitment, CommitmentSum, Receipt};
+use nexbridge_types::manifest::RevisionKind;
 use nexbridge_types::{Manifest, NodeId};
 use std::io;
 
@@ -53,6 +54,8 @@ impl Book {
             }
             None => {
                 let first = self.find_first_interval(store, manifest, site)?;
+                let first =
+                    Self::find_enrollment_period(store, manifest, site, first)?.unwrap_or(first);
                 (first.period, first)
             }
         };
@@ -127,6 +130,29 @@ impl Book {
         Ok(start
             .or(self.progress.cursor)
             .expect("receipts are accepted only after the start"))
+    }
+
+    /// Returns the start of the period before `first`, if `site` may have had receipts in it that a rebuild
+    /// has lost. Its receipts for that period tell the close that its sequence has begun anew.
+    fn find_enrollment_period(
+        store: &impl Store,
+        manifest: &Manifest,
+        site: NodeId,
+        first: Cursor,
+    ) -> io::Result<Option<Cursor>> {
+        let precedes_rebuild = (manifest.find_newest_revision(RevisionKind::LogRebuild))
+            .is_some_and(|revision| manifest.get_weight_kwh(site, revision) > 0);
+        let has_weight = manifest.get_weight_kwh(site, first.weight_revision) > 0;
+        let Some(period) = (first.period.checked_sub(1)).filter(|_| precedes_rebuild && has_weight)
+        else {
+            return Ok(None);
+        };
+        let last_header = (PERIODS.get(store, [period, 0])?).filter(|header| header.is_period_end);
+        Ok(last_header.map(|header| Cursor {
+            interval: header.totals.first_interval,
+            period,
+            weight_revision: header.weight_revision,
+        }))
     }
 
     /// Stores `row`, and updates the rows that refer to a site's newest receipts.
