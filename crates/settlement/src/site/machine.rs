@@ -571,7 +571,16 @@ impl SiteSettlement {
         is_awaited
     }
 
-    fn start_receipt(&mut self, now: Instant) {
+    /// Returns the interval that stays open for a late battery. No reading can change the earlier ones.
+    fn find_awaited_interval(&self, now: Instant) -> Option<Interval> {
+        // A battery that answers soon gets one receipt for all intervals.
+        (self.reading_awaited_since).filter(|since| now >= *since + NEW_METER_TIMEOUT)?;
+        self.account.get_acknowledgement()?;
+        Some(self.account.recorder.as_ref()?.get_open_interval())
+    }
+
+    /// The receipt covers no interval from `end_interval` on.
+    fn start_receipt(&mut self, now: Instant, end_interval: Interval) {
         if self.unopened_receipt.is_some() || self.restore_from_replicas() {
             return;
         }
@@ -587,11 +596,15 @@ impl SiteSettlement {
             }
             return;
         };
-        let headers = match self.headers.find_batch(next_interval) {
+        let mut headers = match self.headers.find_batch(next_interval) {
             HeaderBatch::Incomplete => return,
             HeaderBatch::Missing(interval) => return self.uplink.request_headers(now, interval),
             HeaderBatch::Complete(headers) => headers,
         };
+        headers.retain(|header| header.value.interval < end_interval);
+        if headers.is_empty() {
+            return;
+        }
         let last_interval = next_interval + headers.len() as Interval - 1;
         let Some(mut draft) = account.build_draft(headers) else {
             return;
@@ -633,8 +646,10 @@ impl SiteSettlement {
         }
         self.open_newest_receipt(now);
         self.replica_deadline.take_if(|deadline| now >= *deadline);
-        if self.close_intervals(now) && self.clearing.is_none() {
-            self.start_receipt(now);
+        let end_interval = (self.close_intervals(now).then_some(Interval::MAX))
+            .or_else(|| self.find_awaited_interval(now));
+        if let Some(end_interval) = end_interval.filter(|_| self.clearing.is_none()) {
+            self.start_receipt(now, end_interval);
         }
         self.advance_clearing(now);
         self.store_and_replicate_readings(now);

@@ -305,6 +305,7 @@ impl Replicas {
     }
 
     fn handle_message(&mut self, now: Instant, id: NodeId, message: Message) {
+        let could_send_shares = self.may_send_shares();
         let Some(peer) = self.peers.get_mut(&id) else {
             return;
         };
@@ -363,7 +364,7 @@ impl Replicas {
                         }
                     }
                 }
-                if !self.has_awaited_peer() {
+                if !self.has_awaited_peer() || !could_send_shares && self.may_send_shares() {
                     self.schedule_keys();
                 }
                 for root in self.statement_roots.clone() {
@@ -371,6 +372,16 @@ impl Replicas {
                 }
             }
         }
+    }
+
+    /// A new set of shares that stays incomplete is useless, and would evict a complete one. A set of
+    /// which a neighbor has returned its share is not new.
+    fn may_send_shares(&self) -> bool {
+        let has_share = |peer: &Peer| {
+            peer.share
+                .is_some_and(|share| peer.returned_shares.contains(&share))
+        };
+        !self.has_awaited_peer() || self.peers.values().any(has_share)
     }
 
     fn schedule_keys(&mut self) {
@@ -398,8 +409,7 @@ impl Replicas {
         list_keys: impl Fn() -> Vec<StatementKey>,
         rng: &mut impl Rng,
     ) {
-        // An incomplete set of shares is useless, and would evict a complete one.
-        let has_all_peers = !self.has_awaited_peer();
+        let may_send_shares = self.may_send_shares();
         let newest = &readings[readings.len().saturating_sub(MAX_READING_COUNT)..];
         for (&id, peer) in &mut self.peers {
             if !peer.accepts_replicas() || !std::mem::take(&mut peer.is_store_due) {
@@ -420,7 +430,7 @@ impl Replicas {
             let message = Message::Store {
                 first_interval: readings[0].interval,
                 replicas,
-                share: peer.share.filter(|_| has_keys && has_all_peers),
+                share: peer.share.filter(|_| has_keys && may_send_shares),
             };
             let payload = encode_tagged(REPLICA_TAG, &message);
             (self.outputs).push_back(ServiceOutput::SendReliable { peer: id, payload });

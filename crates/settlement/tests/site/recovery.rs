@@ -376,6 +376,21 @@ fn energy_before_a_crash_keeps_its_interval_although_the_battery_answers_late() 
 }
 
 #[test]
+fn interval_that_was_closed_before_a_crash_is_saved_without_the_battery() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(32.5);
+    (fleet.sites[1].rate_wh, fleet.sites[1].is_battery_silent) = (0, true);
+    fleet.start_site(1);
+    fleet.run_until(59.0);
+    let machine = fleet.sites[1].machine.as_ref().unwrap();
+    assert_eq!(machine.get_saved_interval(), Some(2));
+    fleet.sites[1].is_battery_silent = false;
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    assert_eq!(fleet.sites[1].list_billed_wh()[2..4], [1000, 300]);
+}
+
+#[test]
 fn site_whose_battery_has_never_answered_files_its_share() {
     let mut fleet = Fleet::start();
     (fleet.sites[1].rate_wh, fleet.sites[1].is_battery_silent) = (0, true);
@@ -470,4 +485,19 @@ fn emptied_site_states_from_which_interval_it_has_continued_its_receipts() {
     let start = fleet.sites[1].list_statements().pop().unwrap().chain_start;
     let intervals = start.map(|start| start.first_interval..start.filing_interval);
     assert_eq!(intervals, Some(2..5));
+}
+
+#[test]
+fn emptied_neighbor_regains_its_key_share_while_another_is_absent() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(17.0);
+    fleet.sites[0].machine = None;
+    fleet.start_site(1);
+    fleet.wipe_site(2);
+    fleet.run_until(27.0);
+    change_key(&mut fleet, 1);
+    fleet.wipe_site(1);
+    fleet.start_site(0);
+    fleet.run_until(60.0);
+    assert_eq!(list_period_amounts(&fleet, 1).len(), 1);
 }
