@@ -34,3 +34,5 @@ cannot read the earlier receipts, as in 0.2.0. A backup now opens the later rece
 
 A model tester read that four added neighbors that never start evict the only complete set of shares. A site now sends a set only once every
 neighbor has answered (`neighbors_that_never_start_evict_no_key_shares`).
+
+A model tester found that a backup of 0.2.0 does not open the receipts after it once the key is lost too. That backup holds no secret, and key shares must not open receipts, so no restore can change that. The manual now names the backups that suffice.

@@ -188,4 +188,17 @@ fn foreign_backup_leaves_nothing_beside_the_key() {
     for name in ["0.limits.json", "0.privacy.json"] {
         assert!(!fleet.get_path("fleet/keys").join(name).exists(), "{name}");
     }
+
+    // The site's log advises moving the ledger.
+    fleet.run("fleet down");
+    for suffix in ["", "-wal", "-shm"] {
+        _ = fs::remove_file(fleet.get_path(&format!("fleet/data/0/ledger.sqlite{suffix}")));
+    }
+    fleet.run("fleet up");
+    fleet.run("site status --data fleet/data/0");
+    for name in ["limits.json", "privacy.json"] {
+        let [own, foreign] =
+            [0, 1].map(|site| fs::read(fleet.get_path(&format!("fleet/keys/{site}.{name}"))).ok());
+        assert!(own != foreign, "{name} is that of site 1");
+    }
 }

@@ -20,6 +20,7 @@ pub use clock::{read_clock, read_wall_clock};
 pub use data_directory::lock_data_directory;
 pub use event_loop::{EventLoop, Machine, Peripherals, Socket};
 pub use handle::{QueueError, RuntimeHandle};
+pub use machine::LIMITS_FILE_NAME;
 pub use runtime::{Runtime, RuntimeOptions};
 pub use signals::list_termination_signals;
 pub use state_file::StateFile;

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 const CLOCK_FILE_NAME: &str = "clock.json";
 /// Release 0.1.0 took gain errors for limits, so its `battery-limits.json` is not read.
-const LIMITS_FILE_NAME: &str = "learned-limits.json";
+pub const LIMITS_FILE_NAME: &str = "learned-limits.json";
 const SETPOINT_FILE_NAME: &str = "setpoint.json";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// A wall clock that is further from fleet time is reported in the log.

@@ -3,38 +3,78 @@
 use crate::{OwnerSettings, history_keys, privacy_seeds, settings};
 use anyhow::{Context, Result, ensure};
 use nexbridge_fleet::files::replace_file_with_mode;
-use nexbridge_ledger::LedgerReader;
-use nexbridge_node::lock_data_directory;
+use nexbridge_ledger::{Identity, LedgerReader};
+use nexbridge_node::{LIMITS_FILE_NAME, StateFile, lock_data_directory};
 use nexbridge_types::NodeId;
 use std::fs::DirBuilder;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, chown};
 use std::path::Path;
 
 const LEDGER_FILE_NAME: &str = "ledger-backup.sqlite";
+/// The identity of the restored backup, which outlasts a removed ledger.
+const ORIGIN_FILE_NAME: &str = "backup-origin.json";
+/// What a restore installs besides the ledger. The last names the site of the others.
+const RESTORED_FILE_NAMES: [&str; 5] = [
+    LIMITS_FILE_NAME,
+    history_keys::FILE_NAME,
+    privacy_seeds::FILE_NAME,
+    settings::FILE_NAME,
+    ORIGIN_FILE_NAME,
+];
 
-/// Copies what must outlast a change of the key: the history keys, and the seeds of the charge offset.
-fn copy_secrets(source_directory: &Path, destination_directory: &Path) -> Result<()> {
-    history_keys::copy_history_keys(source_directory, destination_directory)?;
-    let seeds_path = source_directory.join(privacy_seeds::FILE_NAME);
-    if seeds_path.try_exists()? {
-        let content = std::fs::read(seeds_path)?;
+fn copy_optional_file(
+    name: &str,
+    source_directory: &Path,
+    destination_directory: &Path,
+) -> Result<()> {
+    let path = source_directory.join(name);
+    if path.try_exists()? {
         replace_file_with_mode(
-            &destination_directory.join(privacy_seeds::FILE_NAME),
-            &content,
+            &destination_directory.join(name),
+            &std::fs::read(path)?,
             0o600,
         )?;
     }
     Ok(())
 }
 
+/// Renames the files of a restored backup to `NAME.site-ID`, unless that backup has `identity`.
+pub(crate) fn rename_foreign_files(data_directory: &Path, identity: Identity) -> Result<()> {
+    let origin = StateFile::<Identity>::new(data_directory.join(ORIGIN_FILE_NAME)).read_value();
+    let Some(origin) = origin.filter(|origin| *origin != identity) else {
+        return Ok(());
+    };
+    log::warn!(
+        "the settings in the data directory are from a backup of site {}, and are renamed",
+        origin.site
+    );
+    for name in RESTORED_FILE_NAMES {
+        let path = data_directory.join(name);
+        if path.try_exists()? {
+            std::fs::rename(
+                &path,
+                data_directory.join(format!("{name}.site-{}", origin.site)),
+            )
+            .with_context(|| format!("cannot rename {}", path.display()))?;
+        }
+    }
+    Ok(())
+}
+
+/// Copies what must outlast a change of the key: the history keys, and the seeds of the charge offset.
+fn copy_secrets(source_directory: &Path, destination_directory: &Path) -> Result<()> {
+    history_keys::copy_history_keys(source_directory, destination_directory)?;
+    copy_optional_file(
+        privacy_seeds::FILE_NAME,
+        source_directory,
+        destination_directory,
+    )
+}
+
 /// Root may restore the directory of a site that runs as another user.
 fn transfer_to_directory_owner(data_directory: &Path) -> Result<()> {
     let directory = data_directory.metadata()?;
-    for name in [
-        history_keys::FILE_NAME,
-        privacy_seeds::FILE_NAME,
-        settings::FILE_NAME,
-    ] {
+    for name in RESTORED_FILE_NAMES {
         let path = data_directory.join(name);
         if path
             .metadata()
@@ -65,6 +105,7 @@ pub fn back_up_site(data_directory: &Path, backup_directory: &Path) -> Result<()
     let write_files = || {
         nexbridge_ledger::back_up_ledger(data_directory, &backup_directory.join(LEDGER_FILE_NAME))?;
         copy_secrets(data_directory, backup_directory)?;
+        copy_optional_file(LIMITS_FILE_NAME, data_directory, backup_directory)?;
         settings.store(backup_directory)
     };
     // A partial backup would pass for a whole one, and block the retry.
@@ -82,27 +123,55 @@ pub fn restore_site(backup_directory: &Path, data_directory: &Path) -> Result<No
     );
     let mut settings = OwnerSettings::load(backup_directory)?;
     let _lock = lock_data_directory(data_directory)?;
+    nexbridge_ledger::restore_ledger(&ledger_path, data_directory)?;
+    let identity = LedgerReader::open(&ledger_path)?.get_identity();
+    rename_foreign_files(data_directory, identity)?;
+    replace_file_with_mode(
+        &data_directory.join(ORIGIN_FILE_NAME),
+        &serde_json::to_vec(&identity)?,
+        0o600,
+    )?;
     // Only `site resume` ends a drain.
     settings.is_drained |= OwnerSettings::load(data_directory).is_ok_and(|own| own.is_drained);
-    nexbridge_ledger::restore_ledger(&ledger_path, data_directory)?;
     copy_secrets(backup_directory, data_directory)?;
+    // The directory's own latch, or its clearing, is newer.
+    if !data_directory.join(LIMITS_FILE_NAME).try_exists()? {
+        copy_optional_file(LIMITS_FILE_NAME, backup_directory, data_directory)?;
+    }
     settings.store(data_directory)?;
     transfer_to_directory_owner(data_directory)?;
-    Ok(LedgerReader::open(&ledger_path)?.get_identity().site)
+    Ok(identity.site)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const FIXTURE_PATH: &str = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../tests/fixtures/release-0.2.0-ledger.sqlite"
+    );
+
+    #[test]
+    fn backup_restores_the_latch_unless_the_directory_has_its_own_state() {
+        let [backup, data, new_data] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        std::fs::copy(FIXTURE_PATH, backup.path().join(LEDGER_FILE_NAME)).unwrap();
+        restore_site(backup.path(), data.path()).unwrap();
+        std::fs::write(data.path().join(LIMITS_FILE_NAME), "latched").unwrap();
+        let second_backup = backup.path().join("second");
+        back_up_site(data.path(), &second_backup).unwrap();
+        std::fs::write(data.path().join(LIMITS_FILE_NAME), "cleared").unwrap();
+        for (directory, expected) in [(data, "cleared"), (new_data, "latched")] {
+            restore_site(&second_backup, directory.path()).unwrap();
+            let content = std::fs::read_to_string(directory.path().join(LIMITS_FILE_NAME));
+            assert_eq!(content.unwrap(), expected);
+        }
+    }
+
     #[test]
     fn restore_keeps_a_later_drain_and_backups_carry_the_privacy_seeds() {
         let [backup, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let fixture_path = concat!(
-            env!("CARGO_MANIFEST_DIR"),
-            "/../../tests/fixtures/release-0.2.0-ledger.sqlite"
-        );
-        std::fs::copy(fixture_path, backup.path().join(LEDGER_FILE_NAME)).unwrap();
+        std::fs::copy(FIXTURE_PATH, backup.path().join(LEDGER_FILE_NAME)).unwrap();
         let mut settings = OwnerSettings::default();
         settings.is_drained = true;
         settings.store(data.path()).unwrap();

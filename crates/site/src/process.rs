@@ -1,5 +1,6 @@
 //! Assembles a site process from the node, the battery driver and the services.
 
+use crate::backup::rename_foreign_files;
 use crate::battery_report::BatteryReport;
 use crate::control::{ControlServer, get_device};
 use crate::history_keys::merge_history_keys;
@@ -55,6 +56,7 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     let settings = if is_foreign {
         settings_store.read_settings()?
     } else {
+        rename_foreign_files(&options.data_directory, Identity::new(&installed_manifest))?;
         settings_store.load_settings()?
     };
     let seeds = PrivacySeeds::load_or_create(&secret, &options.key_path, own_directory);
