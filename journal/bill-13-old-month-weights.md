@@ -25,3 +25,5 @@ None.
 
 A model tester later read that the month of the upgrade used the last capacity without that warning. It now has it too
 (`operator_payment_of_the_upgrade_month_counts_the_time_before_the_upgrade`).
+
+Still open: `--final` pays a share to a site that joined after the month, because its file equals that of a member that was down throughout. `old_month_pays_no_share_to_a_site_that_joined_later` is expected to fail.

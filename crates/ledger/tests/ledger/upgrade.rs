@@ -16,13 +16,14 @@ use nexbridge_ledger::close::{CloseError, CloseOptions, Closing, Evidence, Statu
 use nexbridge_ledger::member_statement::sign_month;
 use nexbridge_ledger::migration::find_migration_problem;
 use nexbridge_ledger::supplement::UnfiledDetail;
+use nexbridge_ledger::v1::MonthlyStatement;
 use nexbridge_ledger::{
     Cents, FleetKeys, LEDGER_FILE_NAME, LedgerReader, LedgerWriter, Owner, Selection,
     back_up_ledger,
 };
 use nexbridge_settlement::{MaskedCharge, Price, Statement};
 use nexbridge_types::manifest::FormerMember;
-use nexbridge_types::{Energy, NodeId};
+use nexbridge_types::{Energy, NodeId, Signed};
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
@@ -567,4 +568,32 @@ fn damaged_copies_of_the_neighbors_cost_no_old_record() {
     nexbridge_ledger::repair_ledger(&directory, upgrade.books.get_owner(0)).unwrap();
     assert!(expected_count > 0);
     assert_eq!(count_records(), expected_count);
+}
+
+/// A known issue: release 0.1.0 dated no enrollment, and a member that was down for the whole month has the same file.
+#[test]
+#[should_panic(expected = "a site that joined later has an operator share")]
+fn old_month_pays_no_share_to_a_site_that_joined_later() {
+    let upgrade = Upgrade::new(|_, _| {});
+    let paths = [0, 1, 2, 3, 4].map(|site| upgrade.get_old_statement_path(site));
+    for (site, path) in (0..).zip(&paths) {
+        let signed: Signed<MonthlyStatement> =
+            serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+        let mut statement = signed.value;
+        statement.links.retain(|peer, _| site != 4 && *peer != 4);
+        let signed = Signed::new(statement, upgrade.books.get_secret(site));
+        fs::write(path, serde_json::to_vec(&signed).unwrap()).unwrap();
+    }
+    let options = CloseOptions {
+        operator_payment: Cents(8000),
+        ..build_forced_options()
+    };
+    let shares = list_cents(&upgrade.close_files(&paths, &options), |line| {
+        line.operator_share
+    });
+    assert_eq!(
+        shares,
+        [2000, 1000, 3000, 2000, 0],
+        "a site that joined later has an operator share"
+    );
 }

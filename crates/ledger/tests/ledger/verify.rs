@@ -7,7 +7,7 @@ use nexbridge_ledger::export::{
 use nexbridge_ledger::verify::Audit;
 use nexbridge_ledger::{Findings, FleetKeys};
 use nexbridge_settlement::Counterparty;
-use nexbridge_types::NodeId;
+use nexbridge_types::{NodeId, SecretKey};
 use std::fs::{self, File};
 use std::ops::RangeInclusive;
 
@@ -245,4 +245,46 @@ fn export_in_utf_16_or_with_a_byte_order_mark_has_the_same_rows() {
             assert_eq!(format_rows(&rows), expected);
         }
     }
+}
+
+fn list_problems(books: &Books, keys: &FleetKeys, site: u32) -> Vec<String> {
+    let mut audit = Audit::new(keys, 0..=1);
+    audit.has_ended = true;
+    let entries = books.write_ledger(site, Vec::new()).read_entries(&(0..=1));
+    audit.add_ledger(NodeId(site), &entries.unwrap());
+    audit.check_receipts().problems
+}
+
+/// A known issue: a node manifest has no former keys.
+#[test]
+#[should_panic(expected = "genuine receipts are rejected")]
+fn node_manifest_verifies_receipts_from_before_a_gateway_rekey() {
+    let books = build_example(|_, _| {});
+    let mut manifest = books.fleet.manifest.build_node_manifest(NodeId(0)).unwrap();
+    let keys = FleetKeys::from_node_manifest(&manifest);
+    assert_eq!(list_problems(&books, &keys, 0), [""; 0]);
+    let new_key = SecretKey::from_bytes([9; 32]).derive_public_keys().signing;
+    manifest.parameters.gateway_keys.fill(new_key);
+    let keys = FleetKeys::from_node_manifest(&manifest);
+    assert_eq!(
+        list_problems(&books, &keys, 0),
+        [""; 0],
+        "genuine receipts are rejected"
+    );
+}
+
+/// A known issue: the gateways have saved that receipt and the close pays it, but a removed site cannot connect.
+#[test]
+#[should_panic(expected = "the final receipt stays pending")]
+fn site_that_is_removed_before_it_stores_its_final_acknowledgement_verifies() {
+    let mut books = build_example(|index, clearing| {
+        clearing.final_sites.extend((index == 1).then_some(0));
+    });
+    books.entries[0].last_mut().unwrap().acknowledgement = None;
+    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+    assert_eq!(
+        list_problems(&books, &keys, 0),
+        [""; 0],
+        "the final receipt stays pending"
+    );
 }
