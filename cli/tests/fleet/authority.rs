@@ -133,5 +133,6 @@ fn gateway_whose_key_the_mesh_lacks_confirms_a_revision_only_once_it_has_forward
 #[test]
 fn unchanged_fleet_has_nothing_to_publish() {
     let fleet = TestFleet::create(4, "--gateways 1");
+    fleet.run("fleet up");
     assert!(fleet.run("fleet publish").contains("nothing to publish"));
 }

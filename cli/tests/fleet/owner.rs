@@ -185,9 +185,12 @@ fn foreign_backup_leaves_nothing_beside_the_key() {
     );
     fleet.run("fleet up");
     fleet.run("site status --data fleet/data/0");
-    for name in ["0.limits.json", "0.privacy.json"] {
-        assert!(!fleet.get_path("fleet/keys").join(name).exists(), "{name}");
-    }
+    let assert_no_copy = || {
+        for name in ["0.limits.json", "0.privacy.json"] {
+            assert!(!fleet.get_path("fleet/keys").join(name).exists(), "{name}");
+        }
+    };
+    assert_no_copy();
 
     // The site's log advises moving the ledger.
     fleet.run("fleet down");
@@ -196,9 +199,5 @@ fn foreign_backup_leaves_nothing_beside_the_key() {
     }
     fleet.run("fleet up");
     fleet.run("site status --data fleet/data/0");
-    for name in ["limits.json", "privacy.json"] {
-        let [own, foreign] =
-            [0, 1].map(|site| fs::read(fleet.get_path(&format!("fleet/keys/{site}.{name}"))).ok());
-        assert!(own != foreign, "{name} is that of site 1");
-    }
+    assert_no_copy();
 }
