@@ -16,10 +16,11 @@ It compares the bill with the registers at every reading. A second one also free
 
 Still open: a frozen power register that a miscalibrated or stuck level confirms by chance, which 2 of 8,000 seeds of the second test showed.
 `frozen_power_that_a_miscalibrated_level_confirms_is_not_billed` is expected to fail. While both registers are below 65,536 Wh, a level that jumps in an outage can still add a rollover.
-The older property test of faulty meters exceeds its bound in 15 of 6,000 seeds both before and after this change, none of them among the 2,000 that it runs.
+The older property test of faulty meters exceeds its bound in 15 of 6,000 seeds both before and after this change, none of them among the 2,000 that it runs. `rare_fault_combinations_keep_the_bill_near_the_true_energy` has seven of them as an expected failure.
 
 ## Cost
 
 15 bytes per sample. A first stall is billed after 15 s and two steps of the level, so its correction may get a later interval's price.
 A device whose level does not follow its power is billed by its registers, unless they exceed the rating or count downward.
 A meter without a serial number that is replaced in an outage by one with slightly higher counts in both registers has the difference billed.
+An exact meter with a stuck level gives the same readings, so a fix would break the invariant.

@@ -5,7 +5,7 @@ use super::estimate::Estimate;
 use super::motion::Motion;
 
 /// A power register shows a stop within this time, and so does a charge level that agrees with it.
-const MAX_POWER_DELAY_MS: u64 = 15_000;
+pub(super) const MAX_POWER_DELAY_MS: u64 = 15_000;
 /// Any charge level shows a stop within this time.
 pub(super) const MAX_LEVEL_DELAY_MS: u64 = 90_000;
 /// The true capacity is within this factor of the enrolled one.

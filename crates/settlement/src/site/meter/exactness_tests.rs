@@ -16,6 +16,9 @@ struct Defects {
     power_time_constant_s: f64,
     power_delay_s: usize,
     power_refresh_period_s: usize,
+    register_delay_s: usize,
+    /// The two energy registers refresh half of this period apart.
+    register_refresh_period_s: usize,
     level_step_percent: f64,
     level_delay_s: usize,
     /// The enrolled capacity divided by the true one.
@@ -32,6 +35,8 @@ const NO_DEFECTS: Defects = Defects {
     power_time_constant_s: 0.0,
     power_delay_s: 0,
     power_refresh_period_s: 1,
+    register_delay_s: 0,
+    register_refresh_period_s: 1,
     level_step_percent: 0.01,
     level_delay_s: 0,
     capacity_ratio: 1.0,
@@ -50,6 +55,8 @@ struct Device {
     /// The true discharge and charge, and what the registers show of it.
     energies_wh: [f64; 2],
     shown_wh: [i64; 2],
+    /// The counts of each second.
+    count_history_wh: Vec<[i64; 2]>,
     /// The filtered power and the level of each second.
     history: Vec<(f64, f64)>,
     shown_power: f64,
@@ -78,6 +85,7 @@ impl Device {
             step_wh: 1,
             energies_wh: [0.0; 2],
             shown_wh: [0; 2],
+            count_history_wh: vec![[0; 2]],
             history: vec![(0.0, 50.48)],
             shown_power: 0.0,
             shown_percent: 50.48,
@@ -113,8 +121,15 @@ impl Device {
             percent - percent_per_hour / 3_600.0,
         ));
         let time_s = self.history.len() - 1;
+        self.count_history_wh.push(self.get_counts_wh());
         if !self.is_meter_frozen {
-            self.shown_wh = self.get_counts_wh();
+            let counts_wh = self.count_history_wh[time_s.saturating_sub(defects.register_delay_s)];
+            let period_s = defects.register_refresh_period_s;
+            for (index, count_wh) in counts_wh.into_iter().enumerate() {
+                if (time_s + index * period_s / 2).is_multiple_of(period_s) {
+                    self.shown_wh[index] = count_wh;
+                }
+            }
             if !self.is_power_frozen && time_s.is_multiple_of(defects.power_refresh_period_s) {
                 let (power, _) = self.history[time_s.saturating_sub(defects.power_delay_s)];
                 let noise = defects.power_noise * self.rng.random_range(-1.0..1.0);
@@ -210,6 +225,7 @@ fn run_random_device(seed: u64, may_freeze: bool) -> Device {
         capacity_ratio: choose_value(rng, 1.0, &[0.5, 0.85, 1.15, 2.0]),
         self_discharge_percent_per_hour: choose_value(rng, 0.0, &[0.05, 0.4]),
         standby_power: choose_value(rng, 0.0, &[0.001, 0.009]),
+        ..NO_DEFECTS
     });
     device.capacity_wh = choose_value(rng, 2e6, &[1e6, 16e6]);
     device.step_wh = choose_value(rng, 1, &[10, 100, 1_000]);
@@ -382,5 +398,152 @@ fn sign_option_decides_the_orientation_until_the_level_has_moved() {
         (device.is_reversed, device.is_power_negated) = (is_reversed, true);
         device.run_for(duration_s, 0.9);
         assert_eq!(device.compute_error_wh(), 0, "is_reversed = {is_reversed}");
+    }
+}
+
+#[test]
+fn late_or_staggered_registers_are_not_exchanged() {
+    let mut failures = Vec::new();
+    for (register_delay_s, register_refresh_period_s) in
+        [(4, 1), (10, 1), (17, 1), (30, 1), (60, 1), (0, 10), (0, 60)]
+    {
+        for (idle_s, charge_s, is_power_negated) in (0..60)
+            .step_by(10)
+            .flat_map(|idle_s| [(idle_s, 45, false), (idle_s, 200, true)])
+        {
+            let mut device = Device::new(Defects {
+                register_delay_s,
+                register_refresh_period_s,
+                ..NO_DEFECTS
+            });
+            device.is_power_negated = is_power_negated;
+            for (duration_s, power) in [(idle_s, 0.0), (70, 0.8), (charge_s, -0.8), (85, 0.0)] {
+                device.run_for(duration_s, power);
+            }
+            let error_wh = device.compute_error_wh();
+            if error_wh != 0 {
+                failures.push((register_delay_s, idle_s, charge_s, error_wh));
+            }
+        }
+    }
+    assert_eq!(failures, []);
+}
+
+#[test]
+fn reversed_meter_that_counts_under_one_watt_hour_per_reading_is_exchanged() {
+    for is_power_negated in [false, true] {
+        let mut device = Device::new(NO_DEFECTS);
+        (device.rating_w, device.capacity_wh) = (3e3, 5e3);
+        (device.is_reversed, device.is_power_negated) = (true, is_power_negated);
+        device.run_for(100, 0.8);
+        assert_eq!(device.compute_error_wh(), 0);
+    }
+}
+
+/// Returns the error of a reversed meter whose load has the durations and powers of `cycle` ten times.
+fn compute_reversed_cycle_error_wh(cycle: [(usize, f64); 2], is_power_negated: bool) -> i64 {
+    let mut device = Device::new(NO_DEFECTS);
+    (device.is_reversed, device.is_power_negated) = (true, is_power_negated);
+    for (duration_s, power) in cycle.repeat(10) {
+        device.run_for(duration_s, power);
+    }
+    device.compute_error_wh()
+}
+
+#[test]
+fn reversed_meter_with_the_sign_option_is_exchanged_while_the_direction_alternates() {
+    for cycle in [
+        [(3, -0.1), (30, 0.8)],
+        [(20, -0.2), (10, 0.8)],
+        [(5, 0.3), (10, -0.6)],
+    ] {
+        assert_eq!(compute_reversed_cycle_error_wh(cycle, true), 0, "{cycle:?}");
+    }
+}
+
+/// A known issue: the direction changes more often than a late level allows a comparison.
+#[test]
+#[should_panic(expected = "right: 0")]
+fn reversed_meter_without_the_sign_option_is_exchanged_while_the_direction_alternates() {
+    assert_eq!(
+        compute_reversed_cycle_error_wh([(3, -0.1), (30, 0.8)], false),
+        0
+    );
+}
+
+/// A known issue: an exact meter with a stuck level gives the same readings.
+#[test]
+#[should_panic(expected = "left: 25000")]
+fn replacement_without_a_serial_number_and_with_slightly_higher_counts_is_not_billed() {
+    let mut device = Device::new(NO_DEFECTS);
+    device.run_for(100, 0.8);
+    device.restart_site(600, 0.0);
+    device.start_wh[0] += 25_000;
+    device.start_wh[1] += 1_000;
+    device.run_for(100, 0.0);
+    assert_eq!(device.compute_error_wh(), 0);
+}
+
+/// A known issue: a 16-bit register that has rolled over gives the same readings.
+#[test]
+#[should_panic(expected = "left: 65536")]
+fn level_jump_in_an_outage_adds_no_rollover_to_low_counts() {
+    let mut device = Device::new(NO_DEFECTS);
+    device.start_wh = [10_000, 20_000];
+    device.run_for(30, 0.8);
+    device.restart_site(600, 0.01);
+    device.history.last_mut().unwrap().1 -= 3.5;
+    device.run_for(100, 0.0);
+    assert_eq!(device.compute_error_wh(), 0);
+}
+
+/// A known issue: a replacement whose first readings are zeros gives the same readings.
+#[test]
+#[should_panic(expected = "right: 0")]
+fn first_counts_of_a_new_meter_in_an_outage_are_billed_with_a_stuck_level() {
+    let mut device = Device::new(NO_DEFECTS);
+    (device.start_wh, device.is_level_stuck) = ([0, 0], true);
+    device.run_for(10, 0.0);
+    device.restart_site(200, 0.8);
+    device.run_for(100, 0.0);
+    assert_eq!(device.compute_error_wh(), 0);
+}
+
+/// A known issue: a reversed meter with a level of whole points gives the same readings.
+#[test]
+#[should_panic(expected = "right: 0")]
+fn wrong_power_sign_and_a_recalibration_exchange_no_registers() {
+    let mut device = Device::new(Defects {
+        power_sign: -1.0,
+        level_step_percent: 1.0,
+        ..NO_DEFECTS
+    });
+    device.run_for(10, 0.8);
+    device.history.last_mut().unwrap().1 += 1.0;
+    device.run_for(10, 0.8);
+    assert_eq!(device.compute_error_wh(), 0);
+}
+
+/// Returns the final error of a random load, with registers that are up to a minute late.
+fn compute_late_register_error_wh(seed: u64) -> i64 {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut device = Device::new(Defects {
+        register_delay_s: rng.random_range(1..60),
+        level_step_percent: choose_value(rng, 0.01, &[0.1, 1.0]),
+        ..NO_DEFECTS
+    });
+    device.is_power_negated = rng.random();
+    for _ in 0..rng.random_range(1..10) {
+        let power = rng.random_range(-1.0..1.0) * f64::from(rng.random_bool(0.7));
+        device.run_for(rng.random_range(1..200), power);
+    }
+    device.run_for(100, 0.0);
+    device.compute_error_wh()
+}
+
+#[test]
+fn late_registers_are_billed_exactly_under_random_loads() {
+    for seed in 0..2_000 {
+        assert_eq!(compute_late_register_error_wh(seed), 0, "seed = {seed}");
     }
 }

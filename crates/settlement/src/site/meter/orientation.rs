@@ -5,7 +5,8 @@
 //! An exchange corrects all counts since the orientation was last confirmed.
 
 use super::Limits;
-use super::backlog::{MAX_CAPACITY_RATIO, MAX_LEVEL_DELAY_MS};
+use super::backlog::{MAX_CAPACITY_RATIO, MAX_LEVEL_DELAY_MS, MAX_POWER_DELAY_MS};
+use super::estimate::{MS_PER_HOUR, RELATIVE_ERROR};
 use super::motion::Motion;
 use crate::MeterState;
 
@@ -22,6 +23,29 @@ struct Run {
     drift_wh: f64,
 }
 
+/// The sums over consecutive readings, across changes of the direction. Arrays are of discharge and charge.
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    counts_wh: [f64; 2],
+    powers_wh: [f64; 2],
+    level_decrease_wh: f64,
+}
+
+impl Totals {
+    /// Whether one register leads the power while the other lags it, and the level sides with the power.
+    /// A delay of the registers or of the power has the same sign in both directions.
+    fn show_reversal(&self, limits: Limits) -> bool {
+        let margin_wh = limits.rating_w as f64 * MAX_POWER_DELAY_MS as f64 / MS_PER_HOUR
+            + limits.step_wh as f64;
+        let excesses_wh = [0, 1].map(|index| self.counts_wh[index] - self.powers_wh[index]);
+        [(0, -1.0), (1, 1.0)].into_iter().any(|(index, sign)| {
+            excesses_wh[index] > margin_wh + RELATIVE_ERROR * self.counts_wh[index]
+                && -excesses_wh[1 - index] > margin_wh + RELATIVE_ERROR * self.powers_wh[1 - index]
+                && sign * self.level_decrease_wh > 0.0
+        })
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Orientation {
     pub is_reversed: bool,
@@ -32,9 +56,12 @@ pub(super) struct Orientation {
     pub unconfirmed_wh: i64,
     /// For how long a late level may still show what each register has counted.
     remaining_delays_ms: [u64; 2],
+    /// For how long late registers may still count what the power has shown in each direction.
+    remaining_count_delays_ms: [u64; 2],
     /// The sign of the last count.
     direction: i64,
     run: Run,
+    totals: Totals,
 }
 
 impl Orientation {
@@ -49,15 +76,17 @@ impl Orientation {
             unconfirmed_wh,
             remaining_delays_ms: has_moved
                 .map(|has_moved| MAX_LEVEL_DELAY_MS * u64::from(has_moved)),
+            remaining_count_delays_ms: [0; 2],
             direction: 0,
             run: Run::default(),
+            totals: Totals::default(),
         }
     }
 
     /// Makes the counts until now final.
     pub fn restart_comparison(&mut self, is_confirmed: bool) {
         (self.is_confirmed, self.unconfirmed_wh) = (is_confirmed, 0);
-        self.run = Run::default();
+        (self.run, self.totals) = Default::default();
     }
 
     /// `counts_wh` are the increases of the registers during `motion`, which are evidence only if
@@ -79,18 +108,35 @@ impl Orientation {
             limits.compute_drift_wh(motion.elapsed_ms),
         );
         self.unconfirmed_wh += count_wh;
-        // Standby consumption is no movement.
-        let has_counted = counts_wh.map(|wh| wh.abs() as f64 > drift_wh + 1.0);
-        for (delay_ms, has_counted) in self.remaining_delays_ms.iter_mut().zip(has_counted) {
-            *delay_ms = match has_counted {
-                true => MAX_LEVEL_DELAY_MS,
-                false => delay_ms.saturating_sub(motion.elapsed_ms),
-            };
+        // Standby consumption is no movement. A small battery also counts 1 Wh at a time, but shows power.
+        let rounding_wh = f64::from(motion.direction_index.is_none());
+        let has_counted = counts_wh.map(|wh| wh.abs() as f64 > drift_wh + rounding_wh);
+        let has_power = [0, 1].map(|index| motion.direction_index == Some(index));
+        if motion.direction_index.is_some() && self.remaining_count_delays_ms == [0; 2] {
+            // What late registers have counted after an earlier movement says nothing about this one.
+            self.run = Run::default();
+        }
+        advance_delays(&mut self.remaining_delays_ms, has_counted, motion);
+        advance_delays(&mut self.remaining_count_delays_ms, has_power, motion);
+        if !is_continuous || is_after_gap {
+            self.totals = Totals::default();
+        } else {
+            for (index, count_wh) in counts_wh.into_iter().enumerate() {
+                self.totals.counts_wh[index] += count_wh as f64;
+                self.totals.powers_wh[index] += motion.estimates[index].get_exact_wh();
+            }
+            self.totals.level_decrease_wh += motion.level_decrease_wh;
+        }
+        if self.is_reversal_expected() && self.totals.show_reversal(limits) {
+            self.run = Run::default();
+            return Some(self.reverse_orientation());
         }
         let has_counted = has_counted.contains(&true);
         let has_turned =
             has_counted && std::mem::replace(&mut self.direction, count_wh.signum()) * count_wh < 0;
-        if !self.remaining_delays_ms.contains(&0) || !is_continuous || has_turned {
+        let is_unidirectional =
+            self.remaining_delays_ms.contains(&0) && self.remaining_count_delays_ms.contains(&0);
+        if !is_unidirectional || !is_continuous || has_turned {
             self.run = Run::default();
             return None;
         }
@@ -124,8 +170,7 @@ impl Orientation {
         let is_level_opposed = run.level_wh * direction < 0.0;
         let is_power_opposed = -run.power_wh * direction > tolerance_wh as f64;
         // A coarse level takes minutes for its first step, which corrects this if it is wrong.
-        let is_presumed = self.is_power_negated
-            && !(self.is_reversed || self.is_confirmed)
+        let is_presumed = self.is_reversal_expected()
             && is_power_opposed
             && run.level_wh == 0.0
             && (tolerance_wh..=limits.level_step_wh).contains(&run.count_wh.abs());
@@ -133,17 +178,36 @@ impl Orientation {
             || (is_decisive || is_indicative && !self.is_confirmed)
                 && is_level_opposed
                 && (is_power_opposed || self.is_reversed);
-        let moved_wh = is_exchanged.then_some(self.unconfirmed_wh);
-        if is_exchanged {
-            self.is_reversed ^= true;
-            self.unconfirmed_wh *= -1;
-            self.run.count_wh *= -1;
-            self.direction *= -1;
-            self.remaining_delays_ms.reverse();
-        }
+        let moved_wh = is_exchanged.then(|| self.reverse_orientation());
         if is_decisive && (is_exchanged || !is_level_opposed) {
             self.restart_comparison(true);
         }
         moved_wh
+    }
+
+    /// Whether the owner has reversed the sign of a meter whose orientation is still unknown.
+    fn is_reversal_expected(&self) -> bool {
+        self.is_power_negated && !(self.is_reversed || self.is_confirmed)
+    }
+
+    /// Returns the energy that moves from discharge to charge.
+    fn reverse_orientation(&mut self) -> i64 {
+        self.is_reversed ^= true;
+        self.unconfirmed_wh *= -1;
+        self.run.count_wh *= -1;
+        self.direction *= -1;
+        self.remaining_delays_ms.reverse();
+        self.totals = Totals::default();
+        -self.unconfirmed_wh
+    }
+}
+
+/// Restarts each of `delays_ms` whose direction `is_active` during `motion`, and counts the other down.
+fn advance_delays(delays_ms: &mut [u64; 2], is_active: [bool; 2], motion: &Motion) {
+    for (delay_ms, is_active) in delays_ms.iter_mut().zip(is_active) {
+        *delay_ms = match is_active {
+            true => MAX_LEVEL_DELAY_MS,
+            false => delay_ms.saturating_sub(motion.elapsed_ms),
+        };
     }
 }

@@ -410,10 +410,10 @@ fn inject_fault(mock: &mut Mock, rng: &mut ChaCha8Rng, power_share: f64) -> f64 
     }
 }
 
-#[test]
-fn random_faults_keep_the_bill_near_the_true_energy() {
+/// Returns a message for each of `seeds` whose error exceeds what its faults may cause.
+fn list_failures(seeds: impl IntoIterator<Item = u64>) -> Vec<String> {
     let mut failures = Vec::new();
-    for seed in 0..2_000 {
+    for seed in seeds {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut mock = Mock {
             power_gain: rng.random_range(0.98..1.02),
@@ -445,5 +445,19 @@ fn random_faults_keep_the_bill_near_the_true_energy() {
             ));
         }
     }
+    failures
+}
+
+#[test]
+fn random_faults_keep_the_bill_near_the_true_energy() {
+    let failures = list_failures(0..2_000);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// A known issue: about 1 in 400 seeds exceeds the bound. These do so by over half.
+#[test]
+#[should_panic(expected = "max_error_wh = ")]
+fn rare_fault_combinations_keep_the_bill_near_the_true_energy() {
+    let failures = list_failures([2_723, 2_761, 3_327, 3_579, 3_772, 5_589, 5_800]);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }

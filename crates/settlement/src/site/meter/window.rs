@@ -174,6 +174,7 @@ impl Window {
             (0..2).map(|index| self.estimates[index].get_range_wh().end() - likely_wh[index]);
         self.delay_check.add_reading(
             registers[0].get_total_wh() - registers[1].get_total_wh(),
+            registers[0].get_counted_wh() - registers[1].get_counted_wh(),
             likely_wh[0] - likely_wh[1],
             margin_wh.max().unwrap_or(0) + limits.get_tolerance_wh(),
         );
@@ -358,7 +359,7 @@ impl Window {
         let mut is_decided = !(1..MIN_FAILED_CHECK_COUNT).contains(&self.failed_check_count);
         self.is_unconfirmed = self.failed_check_count >= MIN_FAILED_CHECK_COUNT
             && are_counts_right != Some(true)
-            && !self.delay_check.explains_counts();
+            && !self.delay_check.is_power_late();
         for index in 0..2 {
             let earlier_verdict = self.earlier_verdicts[index];
             if fits_power[index] {
