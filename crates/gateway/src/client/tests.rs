@@ -415,7 +415,11 @@ fn stop_is_not_dated_by_the_wrong_clock_of_a_gateway_that_is_cut_off() {
 #[test]
 fn retry_outranks_no_command_that_was_given_during_a_slow_reply() {
     let runtime = Runtime::new().unwrap();
-    let refuse_late: Script = |_| (Duration::from_millis(700), Err(RefusalCode::StaleSequence));
+    // The refusal has the time after the delay. With an earlier one, the client would not retry.
+    let refuse_late: Script = |_| {
+        std::thread::sleep(Duration::from_millis(700));
+        (Duration::ZERO, Err(RefusalCode::StaleSequence))
+    };
     let (operator, requests) = start_gateways(&runtime, &[refuse_late]);
     let mut submission = operator.submit_setpoint(Power(3), LIFETIME);
     let max_sequence = read_clock().0 + 250_000;
