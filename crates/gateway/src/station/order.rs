@@ -162,4 +162,16 @@ mod tests {
             assert_eq!(arrival.is_older_than(&executed), is_older, "{arrival:?}");
         }
     }
+
+    /// A known issue: the setpoint is sent at 6 s, and its unsynchronized master's clock is 4 s fast.
+    #[test]
+    #[should_panic(expected = "given_at = ")]
+    fn stalled_setpoint_of_a_master_with_a_fast_clock_is_dated_before_a_newer_one() {
+        let arrival = Arrival {
+            acknowledged_until: Some(Instant(6_000_000)),
+            ..build_arrival(1, Some((10_000, 10_000)), Some(6_500))
+        };
+        let (given_at, newer_given_at) = (arrival.estimate_given_at(), Instant(8_000_000));
+        assert!(given_at < newer_given_at, "given_at = {given_at:?}");
+    }
 }

@@ -490,4 +490,22 @@ mod tests {
         assert_eq!(count_admitted(0, 1), 100);
         assert_eq!(count_admitted(1, 1), 100);
     }
+
+    /// A known issue: nodes discard a removed key's setpoint, so the returning gateway never learns its sequence.
+    #[test]
+    #[should_panic(expected = "left: [Some(StaleSequence), None]")]
+    fn gateway_that_has_missed_the_setpoint_of_a_removed_key_refuses_the_superseded_hold() {
+        let refusals = [true, false].map(|has_received_setpoint| {
+            let mut parameters = build_manifest(0).parameters;
+            let mut admission = Admission::new(None, Instant(0));
+            admission.update_watermark(Some(&build_setpoint(5_000, 0)), &parameters, TIME);
+            let newer = has_received_setpoint.then(|| build_setpoint(9_000, 0));
+            admission.update_watermark(newer.as_ref(), &parameters, TIME);
+            admission.confirmed_watermark = admission.watermark;
+            parameters.operator_keys.clear();
+            admission.update_watermark(None, &parameters, TIME);
+            find_refusal(&mut admission, 0, 5_001, TIME.0)
+        });
+        assert_eq!(refusals, [Some(RefusalCode::StaleSequence); 2]);
+    }
 }

@@ -668,3 +668,67 @@ fn reboot_with_an_earlier_wall_clock_revives_no_released_stop() {
     mesh.exchange_messages(&ALL);
     mesh.assert_stopped(false);
 }
+
+/// A known issue: once the fleet time has passed the release's date, nothing shows that the date was wrong.
+#[test]
+#[should_panic(expected = "left: [false, false, false, false]")]
+fn isolated_stop_outlasts_an_older_release_whose_future_date_has_passed() {
+    let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
+    mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 900, 900_000));
+    mesh.submit_order(&[0], sign_order(&FIRST, true, 20, 20_000));
+    let handle = mesh.0[0].service.handle.clone();
+    handle.date_stop(Some(FleetTime(20_000)), &secret, || build_reading(20_000));
+    mesh.connect_hosts(&ALL);
+    handle.date_stop(Some(FleetTime(910_000)), &secret, || build_reading(910_000));
+    mesh.exchange_messages(&ALL);
+    mesh.assert_stopped(true);
+}
+
+/// Gateway 0 has no fleet time, and accepts a stop at `stop_wall_time_ms`. The others have a release at 50 s.
+/// It reboots, and its links return at 100 s, when its wall clock shows `final_wall_time_ms`.
+fn run_stop_across_reboot(stop_wall_time_ms: u64, final_wall_time_ms: u64) -> Mesh {
+    let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
+    let handle = mesh.0[0].service.handle.clone();
+    let build_reading = |boot_id, wall_time_ms| ClockReading {
+        wall_time: FleetTime(wall_time_ms),
+        boot_id,
+        uptime_ms: 1_000,
+    };
+    handle.merge_undated_stop(sign_order(&FIRST, true, 10, stop_wall_time_ms));
+    handle.date_stop(None, &secret, || build_reading(1, stop_wall_time_ms));
+    mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 50, 50_000));
+    mesh.connect_hosts(&ALL);
+    handle.date_stop(Some(FleetTime(100_000)), &secret, || {
+        build_reading(2, final_wall_time_ms)
+    });
+    mesh.exchange_messages(&ALL);
+    mesh
+}
+
+/// A known issue: the stop is given at 10 s with a correct clock, which steps back by 70 s in the reboot.
+#[test]
+#[should_panic(expected = "left: [true, true, true, true]")]
+fn clock_step_in_a_second_reboot_revives_no_released_stop() {
+    run_stop_across_reboot(10_000, 30_000).assert_stopped(false);
+}
+
+/// A known issue: the stop is given at 60 s with a slow clock, which steps back further in the reboot.
+#[test]
+#[should_panic(expected = "left: [false, false, false, false]")]
+fn clock_step_in_a_second_reboot_loses_no_stop() {
+    run_stop_across_reboot(10_000, 5_000).assert_stopped(true);
+}
+
+/// A known issue: the removal precedes the stop, but is signed with a clock that is an hour fast.
+#[test]
+#[should_panic(expected = "left: [true, true, true, true]")]
+fn removal_that_is_signed_with_a_fast_clock_voids_a_later_stop() {
+    let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    (mesh.0.iter_mut()).for_each(|host| host.removed_at_ms = Some(REMOVAL_TIME_MS + 3_600_000));
+    mesh.expire_rounds(&[0]);
+    mesh.update_manifests(&ALL[1..], &[FIRST]);
+    mesh.submit_order(&[0], sign_order(&SECOND, true, 1, REMOVAL_TIME_MS + 60_000));
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(false);
+}

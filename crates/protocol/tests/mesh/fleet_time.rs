@@ -262,6 +262,25 @@ fn site_books_no_energy_by_a_provisional_time_that_its_own_clocks_contradict() {
     }
 }
 
+/// A known issue: neither of the site's clocks can contradict the gateway's.
+#[test]
+#[should_panic(expected = "the booking time is ahead")]
+fn site_with_a_reset_clock_books_no_energy_by_a_fast_provisional_time() {
+    let mut network = start_ring(6, 1);
+    network.partition(&[0, 6]);
+    network.run_for(10.0);
+    network.machines[0].wall_offset_ms = -DAY_MS;
+    network.machines[6].wall_offset_ms = DAY_MS;
+    reboot_hosts(&mut network, [0, 6]);
+    for _ in 0..600 {
+        network.run_for(0.1);
+        if let Some(time) = (network.hosts[0].observer.round).and_then(|round| round.fleet_time) {
+            let error_ms = time.0 as i64 - WALL_ORIGIN_MS - network.now.0 as i64 / 1000;
+            assert!(error_ms < 200, "the booking time is ahead by {error_ms} ms");
+        }
+    }
+}
+
 #[test]
 fn site_clock_does_not_overrule_the_gateway_however_long_the_two_are_alone() {
     let mut network = start_ring(6, 1);
