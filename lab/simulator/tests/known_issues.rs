@@ -3,8 +3,8 @@
 //! A change of the protocol redraws every run, so each test takes several runs and stops at the first that fails.
 
 use nexbridge_scenario::{
-    FaultPreset, GeneratorOptions, Scenario, SetpointPattern, Settings, Verdict, check_promises,
-    generate_scenario,
+    Fault, FaultAction, FaultPreset, GeneratorOptions, Scenario, SetpointPattern, Settings,
+    Verdict, check_promises, generate_scenario,
 };
 use nexbridge_simulator::campaign::{Campaign, generate_random_scenario};
 use nexbridge_simulator::{Simulation, SimulationOptions};
@@ -129,5 +129,34 @@ fn diffuse_recovers_in_time_from_a_partition() {
         })
         .unwrap();
         assert_rule_holds(&scenario, seed, "power_tolerance");
+    }
+}
+
+#[test]
+#[should_panic(expected = "power_tolerance")]
+fn diffuse_recovers_in_time_from_a_pause_on_a_ring() {
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: 30,
+        settings: Settings {
+            duration_s: 45.0,
+            finish: Finish::Diffuse,
+            ..Settings::default()
+        },
+        pattern: SetpointPattern::Constant,
+        peak_mw: Some(2.0),
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    let pairs = (0..30_u32).flat_map(|id| [1, 2].map(|step| (id, (id + step) % 30)));
+    scenario.links = Vec::from_iter(pairs.map(|(a, b)| (NodeId(a.min(b)), NodeId(a.max(b)))));
+    for seed in 0..24_u32 {
+        scenario.faults = vec![Fault {
+            time_s: 12.0 + 0.4 * f64::from(seed),
+            action: FaultAction::Pause,
+            nodes: vec![NodeId(seed)],
+            duration_s: Some(2.0),
+            value: None,
+        }];
+        assert_rule_holds(&scenario, seed.into(), "power_tolerance");
     }
 }

@@ -192,10 +192,14 @@ fn start_complete_graph(gateway_count: u8, charge_excesses: [f64; 6]) -> Network
 fn assert_range_holds_behind_slow_downlink(delay_ms: u64) {
     let mut network = start_complete_graph(1, [-10.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
     network.machines[0].downlink_delay = std::time::Duration::from_millis(delay_ms);
+    assert_range_holds_after_transient(&mut network, delay_ms);
+}
+
+fn assert_range_holds_after_transient(network: &mut Network, delay_ms: u64) {
     network.run_for(3.0);
     for _ in 0..2_000 {
         network.run_for(0.02);
-        let sum_w = sum_power_w(&network);
+        let sum_w = sum_power_w(network);
         assert!(
             (-COMMAND_W / 100..=COMMAND_W + COMMAND_W / 100).contains(&sum_w),
             "outside the range: {sum_w} W at a delay of {delay_ms} ms"
@@ -214,6 +218,18 @@ fn site_whose_leases_arrive_too_late_leaves_the_power_between_zero_and_the_comma
 fn site_whose_leases_arrive_a_second_late_leaves_the_power_between_zero_and_the_command() {
     for delay_ms in (700..=1_400).step_by(50) {
         assert_range_holds_behind_slow_downlink(delay_ms);
+    }
+}
+
+#[test]
+#[should_panic(expected = "outside the range")]
+fn known_issue_site_that_restarts_behind_a_slow_downlink() {
+    for delay_ms in [900, 500] {
+        let mut network = start_complete_graph(1, [-10.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
+        network.machines[0].downlink_delay = std::time::Duration::from_millis(delay_ms);
+        network.run_for(10.0);
+        network.hosts[0] = network.start_host(0);
+        assert_range_holds_after_transient(&mut network, delay_ms);
     }
 }
 
