@@ -209,3 +209,27 @@ fn losses_and_recalibrations_do_not_latch_a_battery_off() {
     }
     assert_eq!(bench.device.get_learned_limits().latch, None);
 }
+
+#[test]
+fn unmetered_charging_does_not_latch_a_battery_whose_level_has_followed_its_power() {
+    let mut bench = Bench::new(0.9, f64::round);
+    (0..200).for_each(|_| bench.run_second(RATING_W / 2.0));
+    for _ in 0..200 {
+        bench.level_percent += 0.1;
+        bench.run_second(RATING_W / 2.0);
+    }
+    assert_eq!(bench.device.get_learned_limits().latch, None);
+}
+
+/// The readings equal those of a battery with two wrong signs.
+#[test]
+#[should_panic(expected = "the battery is latched")]
+fn known_issue_unmetered_charging_from_the_start() {
+    let mut bench = Bench::new(0.9, f64::round);
+    for _ in 0..200 {
+        bench.level_percent += 0.1;
+        bench.run_second(RATING_W / 2.0);
+    }
+    let latch = bench.device.get_learned_limits().latch;
+    assert_eq!(latch, None, "the battery is latched");
+}

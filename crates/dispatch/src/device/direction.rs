@@ -14,7 +14,7 @@ const MIN_POWER_SHARE: f64 = 0.05;
 /// A window is mirrored if the level has risen by this multiple of the energy that was metered as discharge, or the
 /// reverse. A recalibration of the level has no such proportion.
 const MIRROR_RATIOS: RangeInclusive<f64> = 0.5..=2.0;
-const MIN_MIRRORED_WINDOW_COUNT: u32 = 2;
+const MIN_WINDOW_COUNT: u32 = 2;
 
 /// Consecutive readings of one direction. It ends when the level has changed by its coarsest step.
 #[derive(Clone, Copy)]
@@ -28,6 +28,10 @@ struct Window {
 pub(super) struct DirectionMonitor {
     window: Option<Window>,
     mirrored_window_count: u32,
+    agreeing_window_count: u32,
+    /// Whether the level has followed the power. The signs cannot change in a running process, so a later mirrored
+    /// window has another cause, such as a gradual recalibration or charging that bypasses the meter.
+    is_sign_confirmed: bool,
     /// The latest times at which the battery may have charged and discharged.
     moved_at: [Instant; 2],
 }
@@ -69,12 +73,19 @@ impl DirectionMonitor {
             return false;
         }
         let rise_wh = rise_percent / 100.0 * nameplate.capacity.0 as f64;
-        let is_mirrored = MIRROR_RATIOS.contains(&(rise_wh / window.discharged_wh));
-        self.mirrored_window_count = u32::from(is_mirrored) * (self.mirrored_window_count + 1);
+        let ratio = rise_wh / window.discharged_wh;
+        for (count, ratio) in [
+            (&mut self.mirrored_window_count, ratio),
+            (&mut self.agreeing_window_count, -ratio),
+        ] {
+            *count = u32::from(MIRROR_RATIOS.contains(&ratio)) * (*count + 1);
+        }
         self.window = Some(new_window);
-        let reversed_at = self.moved_at[usize::from(power < 0.0)];
         // The reversal and the change of the level may each have happened anywhere between two polls.
-        self.mirrored_window_count >= MIN_MIRRORED_WINDOW_COUNT
-            && now - reversed_at > MAX_LEVEL_DELAY + 2 * READING_TIMEOUT
+        if now - self.moved_at[usize::from(power < 0.0)] <= MAX_LEVEL_DELAY + 2 * READING_TIMEOUT {
+            return false;
+        }
+        self.is_sign_confirmed |= self.agreeing_window_count >= MIN_WINDOW_COUNT;
+        !self.is_sign_confirmed && self.mirrored_window_count >= MIN_WINDOW_COUNT
     }
 }
