@@ -234,6 +234,40 @@ fn known_issue_site_that_restarts_behind_a_slow_downlink() {
 }
 
 #[test]
+#[should_panic(expected = "outside the range")]
+fn known_issue_slow_downlink_after_a_slow_uplink() {
+    let delay = std::time::Duration::from_millis(1_200);
+    for phase in 0..5 {
+        let mut network = start_complete_graph(3, [-10.0, 10.0, -10.0, 10.0, -10.0, 10.0]);
+        network.machines[0].uplink_delay = delay;
+        network.run_for(16.0);
+        network.machines[0].uplink_delay = std::time::Duration::ZERO;
+        network.run_for(11.0 + 0.15 * f64::from(phase));
+        network.machines[0].downlink_delay = delay;
+        network.machines[2].downlink_delay = delay;
+        assert_range_holds_after_transient(&mut network, 1_200);
+    }
+}
+
+#[test]
+#[should_panic(expected = "not recovered")]
+fn known_issue_slow_uplinks_of_all_gateways_idle_the_fleet() {
+    let mut network = start_complete_graph(3, [0.0; 6]);
+    for machine in &mut network.machines[6..] {
+        machine.uplink_delay = std::time::Duration::from_secs(1);
+    }
+    network.run_for(12.0);
+    for _ in 0..100 {
+        network.run_for(0.2);
+        let sum_w = sum_power_w(&network);
+        assert!(
+            (sum_w - COMMAND_W).abs() <= COMMAND_W / 100,
+            "not recovered: {sum_w} W"
+        );
+    }
+}
+
+#[test]
 fn sides_of_a_split_never_deliver_more_than_the_command_together() {
     for gateway_index in 6..9 {
         for phase in 0..5 {

@@ -79,6 +79,8 @@ pub struct Machine {
     pub local_energy_ws: i64,
     /// Adds to the delay of the datagrams that it receives.
     pub downlink_delay: Duration,
+    /// Adds to the delay of the datagrams that it sends.
+    pub uplink_delay: Duration,
 }
 
 /// Hosts are indexed with the sites first and the gateways after them.
@@ -324,10 +326,13 @@ impl Network {
                 self.capture
                     .iter_mut()
                     .for_each(|capture| capture.push((index, recipient, datagram.clone())));
-                let delay = self.link_delay + self.machines[recipient].downlink_delay;
-                self.hosts[recipient]
-                    .inbox
-                    .push_back((now + delay, source, datagram));
+                let arrival = now
+                    + self.machines[index].uplink_delay
+                    + self.link_delay
+                    + self.machines[recipient].downlink_delay;
+                let inbox = &mut self.hosts[recipient].inbox;
+                let position = inbox.partition_point(|(other, ..)| *other <= arrival);
+                inbox.insert(position, (arrival, source, datagram));
             }
         }
     }
