@@ -525,7 +525,7 @@ fn wrong_power_sign_and_a_recalibration_exchange_no_registers() {
 }
 
 /// Returns the final error of a random load, with registers that are up to a minute late.
-fn compute_late_register_error_wh(seed: u64) -> i64 {
+fn compute_late_register_error_wh(seed: u64, may_restart: bool) -> i64 {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let mut device = Device::new(Defects {
         register_delay_s: rng.random_range(1..60),
@@ -536,6 +536,9 @@ fn compute_late_register_error_wh(seed: u64) -> i64 {
     for _ in 0..rng.random_range(1..10) {
         let power = rng.random_range(-1.0..1.0) * f64::from(rng.random_bool(0.7));
         device.run_for(rng.random_range(1..200), power);
+        if may_restart && rng.random_bool(0.2) {
+            device.restart_site(rng.random_range(1..60), power);
+        }
     }
     device.run_for(100, 0.0);
     device.compute_error_wh()
@@ -544,6 +547,28 @@ fn compute_late_register_error_wh(seed: u64) -> i64 {
 #[test]
 fn late_registers_are_billed_exactly_under_random_loads() {
     for seed in 0..2_000 {
-        assert_eq!(compute_late_register_error_wh(seed), 0, "seed = {seed}");
+        assert_eq!(
+            compute_late_register_error_wh(seed, false),
+            0,
+            "seed = {seed}"
+        );
     }
+}
+
+#[test]
+fn late_counts_of_a_movement_during_a_restart_exchange_no_registers() {
+    for seed in [141, 157, 274] {
+        assert_eq!(
+            compute_late_register_error_wh(seed, true),
+            0,
+            "seed = {seed}"
+        );
+    }
+}
+
+/// A known issue: the registers of this seed are 27 s late. About 1 in 150 seeds fails.
+#[test]
+#[should_panic(expected = "right: 0")]
+fn late_registers_are_billed_exactly_across_restarts() {
+    assert_eq!(compute_late_register_error_wh(68, true), 0);
 }

@@ -111,7 +111,11 @@ impl Orientation {
         // Standby consumption is no movement. A small battery also counts 1 Wh at a time, but shows power.
         let rounding_wh = f64::from(motion.direction_index.is_none());
         let has_counted = counts_wh.map(|wh| wh.abs() as f64 > drift_wh + rounding_wh);
-        let has_power = [0, 1].map(|index| motion.direction_index == Some(index));
+        // Only the level shows the direction of the power in a gap.
+        let has_power = [0, 1].map(|index| {
+            motion.direction_index == Some(index)
+                || is_after_gap && motion.get_level_wh(index) > drift_wh
+        });
         if motion.direction_index.is_some() && self.remaining_count_delays_ms == [0; 2] {
             // What late registers have counted after an earlier movement says nothing about this one.
             self.run = Run::default();
@@ -119,7 +123,11 @@ impl Orientation {
         advance_delays(&mut self.remaining_delays_ms, has_counted, motion);
         advance_delays(&mut self.remaining_count_delays_ms, has_power, motion);
         if !is_continuous || is_after_gap {
-            self.totals = Totals::default();
+            // Late registers have yet to count some of this movement.
+            self.totals = Totals {
+                powers_wh: [0, 1].map(|index| motion.get_level_wh(index).max(0.0)),
+                ..Totals::default()
+            };
         } else {
             for (index, count_wh) in counts_wh.into_iter().enumerate() {
                 self.totals.counts_wh[index] += count_wh as f64;
