@@ -4,7 +4,6 @@ use nexbridge_scenario::traces::PowerRow;
 use nexbridge_scenario::{Scenario, Traces, Verdict, check_promises};
 use nexbridge_simulator::campaign::{Campaign, generate_random_scenario};
 use nexbridge_simulator::{Simulation, SimulationOptions};
-use nexbridge_types::NodeId;
 
 /// The allowances of the rule `metered_energy`.
 const MAX_STARTUP_S: f64 = 60.0;
@@ -12,8 +11,10 @@ const BOUNDARY_ERROR_S: f64 = 1.5;
 const METER_ROUNDING_WH: f64 = 2.0;
 const DEADLINE_S: f64 = 10.0;
 const TIME_STEP_S: f64 = 0.01;
-/// The fleet has this much longer than its ramp limits need.
+/// A setpoint counts as reachable if a central dispatcher settles this long before `DEADLINE_S`.
 const RAMP_MARGIN_S: f64 = 3.0;
+/// The setpoints are `DEADLINE_S` apart, so power must stay within the tolerance for this long before the next one.
+const MIN_HOLD_S: f64 = 1.0;
 
 fn start_simulation(scenario: &Scenario, seed: u64) -> Simulation<'_> {
     let options = SimulationOptions {
@@ -27,35 +28,74 @@ fn start_simulation(scenario: &Scenario, seed: u64) -> Simulation<'_> {
 /// A site that corrects its offset breaks both, so this test takes the true range from the battery.
 #[test]
 fn sites_with_field_inverters_state_their_true_energy() {
-    for (seed, site_id) in [(710_168, NodeId(7)), (710_163, NodeId(10))] {
+    for seed in [710_168, 710_163] {
         let scenario = generate_random_scenario(Campaign::Inverters, seed).unwrap();
         let mut simulation = start_simulation(&scenario, seed);
-        let mut read_energy_wh = |time_s| {
-            simulation.advance_to(time_s);
-            simulation.inspect_battery(site_id).get_net_energy_wh()
-        };
-        let mut measure_range_wh = |start_s: f64, end_s: f64| {
-            let times_s = (0..=(10.0 * (end_s - start_s)) as u32)
-                .map(|step| start_s + f64::from(step) / 10.0);
-            (times_s.map(&mut read_energy_wh)).fold([f64::MAX, f64::MIN], |[low, high], wh| {
-                [low.min(wh), high.max(wh)]
-            })
-        };
-        let opening_wh = measure_range_wh(-MAX_STARTUP_S, 0.0);
-        let end_s = 3.0 * f64::from(scenario.settings.settlement_interval_s);
-        let end_wh = measure_range_wh(end_s - BOUNDARY_ERROR_S, end_s + BOUNDARY_ERROR_S);
-        let statements = simulation.finish().traces.ledgers.statements;
-        let rows = statements
-            .iter()
-            .filter(|row| row.site_id == site_id && row.interval < 3);
-        let stated_wh: f64 = rows.map(|row| row.metered_wh.to_f64()).sum();
-        let expected_wh = end_wh[0] - opening_wh[1] - METER_ROUNDING_WH
-            ..=end_wh[1] - opening_wh[0] + METER_ROUNDING_WH;
-        assert!(
-            expected_wh.contains(&stated_wh),
-            "seed {seed}: {stated_wh} Wh, expected {expected_wh:?}"
+        let interval_s = f64::from(scenario.settings.settlement_interval_s);
+        let opening_ranges_wh =
+            measure_energy_ranges_wh(&scenario, &mut simulation, -MAX_STARTUP_S, 0.0);
+        let end_times_s = (1..).map(|count| f64::from(count) * interval_s);
+        let end_ranges_wh = Vec::from_iter(
+            (end_times_s
+                .take_while(|end_s| end_s + BOUNDARY_ERROR_S <= scenario.settings.duration_s))
+            .map(|end_s| {
+                measure_energy_ranges_wh(
+                    &scenario,
+                    &mut simulation,
+                    end_s - BOUNDARY_ERROR_S,
+                    end_s + BOUNDARY_ERROR_S,
+                )
+            }),
         );
+        let statements = simulation.finish().traces.ledgers.statements;
+        for (index, site) in scenario.sites.iter().enumerate() {
+            let is_killed_permanently = scenario.faults.iter().any(|fault| {
+                fault.action.is_kill()
+                    && fault.duration_s.is_none()
+                    && fault.nodes.contains(&site.id)
+            });
+            let mut stated_wh = 0.0;
+            for (interval, ranges_wh) in (0..).zip(&end_ranges_wh) {
+                let row = (statements.iter())
+                    .find(|row| (row.site_id, row.interval) == (site.id, interval));
+                let Some(row) = row else {
+                    assert!(
+                        is_killed_permanently,
+                        "seed {seed}: site {} has no statement for interval {interval}",
+                        site.id
+                    );
+                    break;
+                };
+                stated_wh += row.metered_wh.to_f64();
+                let (opening_wh, end_wh) = (opening_ranges_wh[index], ranges_wh[index]);
+                let expected_wh = end_wh[0] - opening_wh[1] - METER_ROUNDING_WH
+                    ..=end_wh[1] - opening_wh[0] + METER_ROUNDING_WH;
+                assert!(
+                    expected_wh.contains(&stated_wh),
+                    "seed {seed}: site {} states {stated_wh} Wh up to interval {interval}, expected {expected_wh:?}",
+                    site.id
+                );
+            }
+        }
     }
+}
+
+/// Returns the minimum and the maximum of each battery's net energy from `start_s` to `end_s`, by site index.
+fn measure_energy_ranges_wh(
+    scenario: &Scenario,
+    simulation: &mut Simulation,
+    start_s: f64,
+    end_s: f64,
+) -> Vec<[f64; 2]> {
+    let mut ranges_wh = vec![[f64::MAX, f64::MIN]; scenario.sites.len()];
+    for step in 0..=(10.0 * (end_s - start_s)) as u32 {
+        simulation.advance_to(start_s + f64::from(step) / 10.0);
+        for (site, [min_wh, max_wh]) in scenario.sites.iter().zip(&mut ranges_wh) {
+            let energy_wh = simulation.inspect_battery(site.id).get_net_energy_wh();
+            (*min_wh, *max_wh) = (min_wh.min(energy_wh), max_wh.max(energy_wh));
+        }
+    }
+    ranges_wh
 }
 
 /// Replaces the powers of `traces` with those of a central dispatcher without any delay, which moves every inverter
@@ -105,6 +145,7 @@ fn dispatch_centrally(scenario: &Scenario, traces: &mut Traces) {
 /// The rule `power_tolerance` gives no new deadline to a setpoint that arrives before the previous one is reachable.
 #[test]
 fn setpoints_that_supersede_a_long_ramp_are_late_under_a_central_dispatcher_too() {
+    let mut reachable_setpoint_count = 0;
     for seed in [710_153, 710_131, 710_123, 710_188, 710_197, 710_063] {
         let mut scenario = generate_random_scenario(Campaign::Inverters, seed).unwrap();
         scenario.faults.clear();
@@ -115,19 +156,28 @@ fn setpoints_that_supersede_a_long_ramp_are_late_under_a_central_dispatcher_too(
         let mut rules = report.promises.iter().flat_map(|promise| &promise.rules);
         let rule = rules.find(|rule| rule.name == "power_tolerance").unwrap();
         assert_eq!(rule.verdict, Verdict::Fail, "seed {seed}");
-        for setpoint in &scenario.setpoints {
+        for (index, setpoint) in scenario.setpoints.iter().enumerate() {
             let command_w = setpoint.power.0 as f64;
-            let reaches_command = |rows: &[PowerRow], duration_s: f64| {
-                let period_s = setpoint.time_s..setpoint.time_s + duration_s;
-                (rows.iter().filter(|row| period_s.contains(&row.time_s)))
-                    .any(|row| (row.total_power_w - command_w).abs() <= 0.01 * command_w.abs())
+            let end_s = (scenario.setpoints.get(index + 1))
+                .map_or(scenario.settings.duration_s, |next| next.time_s);
+            // The time from the setpoint to its last sample outside the tolerance.
+            let measure_settling_s = |rows: &[PowerRow]| {
+                (rows
+                    .iter()
+                    .filter(|row| (setpoint.time_s..end_s).contains(&row.time_s)))
+                .rfind(|row| (row.total_power_w - command_w).abs() > 0.01 * command_w.abs())
+                .map_or(0.0, |row| row.time_s - setpoint.time_s)
             };
-            assert!(
-                reaches_command(&actual, DEADLINE_S)
-                    || !reaches_command(&traces.power, DEADLINE_S - RAMP_MARGIN_S),
-                "seed {seed}: setpoint at {} s",
-                setpoint.time_s
-            );
+            if measure_settling_s(&traces.power) < DEADLINE_S - RAMP_MARGIN_S {
+                let settling_s = measure_settling_s(&actual);
+                assert!(
+                    settling_s < DEADLINE_S - MIN_HOLD_S,
+                    "seed {seed}: power leaves the tolerance {settling_s} s after the setpoint at {} s",
+                    setpoint.time_s
+                );
+                reachable_setpoint_count += 1;
+            }
         }
     }
+    assert!(reachable_setpoint_count > 0);
 }

@@ -49,6 +49,16 @@ fn field_inverters_meet_the_deadline_without_faults() {
 
 #[test]
 #[should_panic(expected = "power_tolerance")]
+fn field_inverters_meet_the_deadline_of_a_setpoint_that_supersedes_a_ramp() {
+    for seed in [710_153, 710_131, 710_123, 710_188, 710_197, 710_063] {
+        let mut scenario = generate_random_scenario(Campaign::Inverters, seed).unwrap();
+        scenario.faults.clear();
+        assert_rule_holds(&scenario, seed, "power_tolerance");
+    }
+}
+
+#[test]
+#[should_panic(expected = "power_tolerance")]
 fn field_inverters_meet_the_deadline_after_faults() {
     assert_rule_holds_in_campaign(
         Campaign::Inverters,
@@ -85,6 +95,29 @@ fn status_states_the_power_of_field_inverters() {
     for seed in 710_062..710_162 {
         assert_rule_holds(&scenario, seed, "truthful_status");
     }
+}
+
+#[test]
+#[should_panic(expected = "metered_energy")]
+fn sites_with_field_inverters_state_their_energy_after_faults() {
+    assert_rule_holds_in_campaign(Campaign::Inverters, &[710_168, 710_163], "metered_energy");
+}
+
+#[test]
+#[should_panic(expected = "restart_counts_energy_once")]
+fn restarted_sites_with_field_inverters_count_their_energy_once() {
+    assert_rule_holds_in_campaign(
+        Campaign::Inverters,
+        &[710_168],
+        "restart_counts_energy_once",
+    );
+}
+
+/// After a blackout of all nodes, only 3 of the 6 sites restart.
+#[test]
+#[should_panic(expected = "saved_in_time")]
+fn half_of_the_sites_save_in_time_after_a_blackout() {
+    assert_rule_holds_in_campaign(Campaign::Settlement, &[1_263], "saved_in_time");
 }
 
 #[test]
@@ -158,5 +191,36 @@ fn diffuse_recovers_in_time_from_a_pause_on_a_ring() {
             value: None,
         }];
         assert_rule_holds(&scenario, seed.into(), "power_tolerance");
+    }
+}
+
+#[test]
+#[should_panic(expected = "over_delivery_percent")]
+fn balancing_flow_of_a_large_island_does_not_exceed_the_command() {
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: 100,
+        settings: Settings {
+            duration_s: 25.0,
+            ..Settings::default()
+        },
+        pattern: SetpointPattern::Constant,
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    for (index, site) in scenario.sites.iter_mut().enumerate() {
+        site.initial_soc_percent = if index < 50 { 60.0 } else { 40.0 };
+    }
+    for step in 0..5 {
+        scenario.faults = vec![Fault {
+            time_s: 18.0 + 0.15 * f64::from(step),
+            action: FaultAction::Partition,
+            nodes: (0..50).map(NodeId).collect(),
+            duration_s: None,
+            value: None,
+        }];
+        let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+        let figures = check_promises(&scenario, &simulation.finish().traces).figures;
+        let percent = figures.over_delivery_percent.unwrap().max;
+        assert!(percent <= 1.0, "over_delivery_percent is {percent}");
     }
 }

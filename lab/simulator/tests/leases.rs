@@ -192,7 +192,8 @@ fn balancing_island_returns_over_mobile_links_within_the_tolerance() {
             .map(|row| 100.0 * (row.total_power_w / command_w - 1.0).abs())
             .fold(0.0, f64::max)
     };
-    let errors_percent: Vec<_> = (0..8).into_par_iter().map(measure_error_percent).collect();
+    let seeds = [0, 1, 2, 3, 4, 5, 6, 7, 25, 26];
+    let errors_percent: Vec<_> = seeds.into_par_iter().map(measure_error_percent).collect();
     assert!(
         errors_percent.iter().all(|error| *error <= 1.0),
         "{errors_percent:?}"

@@ -171,6 +171,14 @@ fn is_loss_shown_before_its_lease(kill_time_s: f64) -> bool {
 
 #[test]
 fn status_of_a_slow_mesh_shows_lost_sites_before_their_lease_ends() {
+    assert!(
+        is_loss_shown_before_its_lease(20.0),
+        "the loss at 20 s is shown only with its lease"
+    );
+}
+
+#[test]
+fn status_of_a_slow_mesh_shows_a_loss_early_at_one_of_five_epoch_phases() {
     // At some phases of the epochs, the total that confirms the loss arrives only when that lease ends.
     let mut kill_times_s = (0..5).map(|step| 20.0 + 0.15 * f64::from(step));
     assert!(kill_times_s.any(is_loss_shown_before_its_lease));

@@ -285,10 +285,20 @@ fn sides_of_a_split_never_deliver_more_than_the_command_together() {
     }
 }
 
-/// Cuts off the fuller sites 0 to 2 with one gateway, and submits `command_w` to all gateways `delay_s` later.
-fn assert_split_stays_below_command(earlier_command_w: i64, command_w: i64, delay_s: f64) {
-    for (gateway_index, phase) in (6..9).flat_map(|index| (0..3).map(move |phase| (index, phase))) {
-        let mut network = start_complete_graph(3, [10.0, 10.0, 10.0, -10.0, -10.0, -10.0]);
+/// Cuts off sites 0 to 2, whose charge excess is `island_excess`, with one gateway, at the first `phase_count` epoch
+/// phases. Submits `command_w` to all gateways `delay_s` later.
+fn assert_split_stays_below_command(
+    island_excess: f64,
+    phase_count: u32,
+    earlier_command_w: i64,
+    command_w: i64,
+    delay_s: f64,
+) {
+    let excesses = [1.0, 1.0, 1.0, -1.0, -1.0, -1.0].map(|sign| sign * island_excess);
+    for (gateway_index, phase) in
+        (6..9).flat_map(|index| (0..phase_count).map(move |phase| (index, phase)))
+    {
+        let mut network = start_complete_graph(3, excesses);
         network.submit_setpoint(6, network.build_setpoint(2, earlier_command_w, 600_000));
         network.run_for(3.0 + 0.25 * f64::from(phase));
         network.partition(&[0, 1, 2, gateway_index]);
@@ -301,7 +311,7 @@ fn assert_split_stays_below_command(earlier_command_w: i64, command_w: i64, dela
             let sum_w = sum_power_w(&network);
             assert!(
                 sum_w <= command_w + command_w / 100,
-                "above the command: {sum_w} W"
+                "above the command: {sum_w} W at delay_s {delay_s}, phase {phase}"
             );
         }
         network.assert_power(3..6, command_w);
@@ -312,14 +322,34 @@ fn assert_split_stays_below_command(earlier_command_w: i64, command_w: i64, dela
 fn setpoint_that_reaches_both_sides_of_a_split_is_delivered_only_once() {
     // The island has half of the earlier command, and all of the later.
     for delay_s in [1.6, 2.0] {
-        assert_split_stays_below_command(-6_000_000, 3_000_000, delay_s);
+        assert_split_stays_below_command(10.0, 3, -6_000_000, 3_000_000, delay_s);
     }
+}
+
+#[test]
+fn reversal_that_reaches_both_sides_of_a_split_is_delivered_only_once() {
+    // The island has a small share of the earlier command, and a large one of the later.
+    for delay_s in [0.5, 1.0, 1.5, 2.0] {
+        assert_split_stays_below_command(0.3, 1, -COMMAND_W, COMMAND_W, delay_s);
+    }
+}
+
+#[test]
+fn setpoint_that_closely_follows_a_split_is_delivered_only_once() {
+    for delay_s in [0.5, 1.0, 1.5] {
+        assert_split_stays_below_command(10.0, 3, -6_000_000, 3_000_000, delay_s);
+    }
+}
+
+#[test]
+fn small_island_whose_balancing_exceeds_the_command_stops_before_its_takeover() {
+    assert_split_stays_below_command(10.0, 1, COMMAND_W, COMMAND_W, 0.0);
 }
 
 #[test]
 #[should_panic(expected = "above the command")]
 fn known_issue_island_whose_balancing_flow_exceeds_the_command_is_not_absorbed() {
-    assert_split_stays_below_command(COMMAND_W, COMMAND_W, 0.0);
+    assert_split_stays_below_command(10.0, 3, COMMAND_W, COMMAND_W, 0.0);
 }
 
 #[test]
