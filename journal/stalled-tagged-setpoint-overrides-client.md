@@ -6,4 +6,5 @@
 - **Fix.** The tag dates it, but not before the newest frame that it acknowledges.
 - **Test.** `tag_dates_a_setpoint_within_the_bounds_of_its_acknowledgement`
 - **Cost.** A master whose clock is slow has a stalled setpoint dated up to the 0.5 s between frames too early.
+- A [later fix](master-clock-misorders-setpoints.md) limits this to stalls that the N(R) shows.
 - **Remains.** A setpoint without a tag has only the N(R), which dates it to within 1.5 s.

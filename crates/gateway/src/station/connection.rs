@@ -90,9 +90,9 @@ pub(super) async fn serve_connection(
                 let hold_start = given_at;
                 given_at = given_at.min(arrival.estimate_given_at());
                 // A master that reads late looks like a stalled one. That must not shorten its holds.
-                if arrival.tag.is_none() {
-                    hold += hold_start - given_at;
-                }
+                let hold_start =
+                    (arrival.tag).map_or(hold_start, |tag| tag.given_at.min(hold_start));
+                hold += hold_start - given_at;
                 if !station.admit_setpoint(arrival) {
                     let reply = request.build_reply(cause::ACTIVATION_CONFIRMATION, true);
                     action = Action::Refuse(
