@@ -160,8 +160,7 @@ impl StopHandle {
         };
         let Some((stop, reading)) = register.undated_stop.take() else {
             let was_pending = register.unconfirmed_stop.is_some();
-            let latest_time = FleetTime(time.0 + MAX_STOP_AGE_MS);
-            if let Some((stop, time)) = register.take_lost_stop(latest_time, parameters) {
+            if let Some((stop, time)) = register.take_lost_stop(time, parameters) {
                 state.correct_date(stop, time, secret);
             }
             let has_changed = was_pending && state.register.unconfirmed_stop.is_none();

@@ -1,5 +1,6 @@
 //! The stop orders that a node holds: which are valid, and which supersede others. It has no I/O.
 
+use super::MAX_STOP_AGE_MS;
 use super::entry::Entry;
 use nexbridge_protocol::ClockReading;
 use nexbridge_types::stop::KeyHistory;
@@ -38,10 +39,11 @@ impl Register {
     }
 
     /// Returns `unconfirmed_stop` with a date that outlasts its successors, if all of them are releases that are
-    /// dated after `latest_time`. Such a date is that of a stop from a fast clock, and shows no order.
+    /// dated well after both `time` and the stop. Such a date is that of another stop from a fast clock,
+    /// and shows no order. The release of this stop has this stop's date, or a date that is not in the future.
     pub fn take_lost_stop(
         &mut self,
-        latest_time: FleetTime,
+        time: FleetTime,
         parameters: &FleetParameters,
     ) -> Option<(Entry, FleetTime)> {
         let stop = self.unconfirmed_stop.as_ref()?;
@@ -52,8 +54,10 @@ impl Register {
             return None;
         }
         self.unconfirmed_stop = None;
+        let latest_ms =
+            (time.max(entry.get_dated_order().issued_at).0).saturating_add(MAX_STOP_AGE_MS);
         let is_lost = (successors.iter())
-            .all(|order| !order.state.is_stopped && order.issued_at > latest_time);
+            .all(|order| !order.state.is_stopped && order.issued_at.0 > latest_ms);
         let time = successors.iter().map(|order| order.issued_at).max()?;
         is_lost.then_some((entry, FleetTime(time.0.saturating_add(1))))
     }

@@ -533,6 +533,7 @@ fn stop_at_a_gateway_with_a_slow_clock_yields_only_to_a_release_after_its_accept
 fn stop_at_an_isolated_gateway_outlasts_an_older_release_that_is_dated_ahead() {
     for is_released in [false, true] {
         let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
+        mesh.submit_order(&ALL[1..], sign_order(&FIRST, true, 899, 900_000));
         mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 900, 900_000));
         mesh.submit_order(&[0], sign_order(&FIRST, true, 20, 20_000));
         let handle = mesh.0[0].service.handle.clone();
@@ -545,6 +546,21 @@ fn stop_at_an_isolated_gateway_outlasts_an_older_release_that_is_dated_ahead() {
         date_stop();
         mesh.exchange_messages(&ALL);
         mesh.assert_stopped(!is_released);
+    }
+}
+
+/// A release has the date of the stop that it ends. One with a much later date has ended another stop.
+#[test]
+fn returning_gateway_accepts_only_the_release_of_its_own_stop_from_a_fast_clock() {
+    for (released_at_ms, is_stopped) in [(900_000, false), (900_300, false), (990_000, true)] {
+        let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
+        mesh.submit_order(&[0], sign_order(&FIRST, true, 900, 900_000));
+        mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 901, released_at_ms));
+        mesh.connect_hosts(&ALL);
+        let handle = mesh.0[0].service.handle.clone();
+        handle.date_stop(Some(FleetTime(30_000)), &secret, || build_reading(0));
+        mesh.exchange_messages(&ALL);
+        mesh.assert_stopped(is_stopped);
     }
 }
 
