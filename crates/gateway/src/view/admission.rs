@@ -98,6 +98,17 @@ impl Admission {
         }
     }
 
+    /// Takes a reading `time` of the fleet clock that replaces `previous_time`. A command that would be dated
+    /// after `time` has the date of the previous clock, and keeps its age.
+    pub fn apply_time_step(&mut self, previous_time: FleetTime, time: FleetTime) {
+        if let Some(given_at) = &mut self.newest_command.1
+            && *given_at > time
+        {
+            let age_ms = previous_time.0.saturating_sub(given_at.0);
+            *given_at = FleetTime(time.0.saturating_sub(age_ms));
+        }
+    }
+
     fn get_setpoint_sequence(&self) -> u64 {
         self.watermark.map_or(0, |watermark| watermark.sequence)
     }

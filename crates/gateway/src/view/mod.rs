@@ -232,7 +232,9 @@ impl FleetView {
     /// Copies the state that no service event reports. `wall_time` stands in until the node has the
     /// fleet time. Call it at least once a second.
     pub fn synchronize_node(&mut self, now: Instant, node: &Node, wall_time: FleetTime) {
+        let previous_time = self.get_fleet_time(now);
         self.clock = (node.get_fleet_time(now).unwrap_or(wall_time), now);
+        self.admission.apply_time_step(previous_time, self.clock.0);
         let newest = node.get_setpoint(now);
         let newest = newest.map(|held| (held.setpoint.value, now + held.remaining_lifetime));
         (self.admission).update_watermark(

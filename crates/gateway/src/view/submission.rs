@@ -160,6 +160,27 @@ mod tests {
         }
     }
 
+    /// The command is recorded at 3,700 s, and 5 s later the time is corrected to `TIME`.
+    #[test]
+    fn command_keeps_its_age_when_the_fleet_time_steps_back() {
+        let (now, sequence) = (Instant(5_000_000), 3_700_000_000);
+        for (issued_at_ms, expected_ms) in [(3_700_000, 95_000), (90_000, 90_000)] {
+            let (mut view, node) = start_gateway();
+            view.synchronize_node(Instant(0), &node, FleetTime(3_700_000));
+            let held = build_setpoint(sequence, issued_at_ms);
+            (view.admission).update_watermark(Some(&held), &view.parameters, view.clock.0);
+            view.synchronize_node(now, &node, TIME);
+            let renewal = build_setpoint(sequence + 1, TIME.0);
+            let rating = view.parameters.total_rating;
+            let outcome = view.admission.admit_setpoint(&renewal, rating, now, TIME);
+            assert_eq!(outcome.err().map(|refusal| refusal.code), None);
+            assert_eq!(
+                view.admission.get_highest_sequence_time(),
+                Some(FleetTime(expected_ms))
+            );
+        }
+    }
+
     #[test]
     fn gateway_without_the_fleet_time_takes_a_setpoint_only_with_its_quorum() {
         let (mut view, node) = start_gateway();
