@@ -432,3 +432,45 @@ fn retry_outranks_no_command_that_was_given_during_a_slow_reply() {
         "{requests:?}"
     );
 }
+
+/// Returns by how many milliseconds a setpoint that has waited `delay_ms` for a status reply is dated late.
+fn measure_date_error_ms(sequence_lead_ms: u64, delay_ms: u64) -> u64 {
+    let runtime = Runtime::new().unwrap();
+    let (operator, requests) = start_gateways(&runtime, &[ACCEPT]);
+    let now = read_clock();
+    let (given_at, duration) = (
+        now - Duration::from_millis(delay_ms),
+        Duration::from_secs(5),
+    );
+    let status = Status {
+        fleet_id: hex::encode(build_manifest(1).parameters.fleet_id),
+        fleet_time_ms: given_at.0 / 1000 + delay_ms / 2,
+        holds_command: true,
+        highest_sequence: now.0 + sequence_lead_ms * 1000 - 5_000_000,
+        ..Status::default()
+    };
+    (operator
+        .lock_issuer()
+        .handle_status(0, given_at..now, Ok(status)))
+    .unwrap();
+    let mut hold = operator.start_delayed_hold(Power(3), duration, given_at);
+    hold.submission.wait_for_all_replies();
+    let request = requests.lock().unwrap()[0].clone();
+    let end_ms = request.issued_at_ms + u64::from(request.lifetime_ms);
+    assert!(end_ms.abs_diff((given_at + duration).0 / 1000) <= 2);
+    request.issued_at_ms.saturating_sub(given_at.0 / 1000)
+}
+
+#[test]
+fn delayed_setpoint_has_the_date_of_its_command_while_sequences_are_ahead() {
+    assert_eq!(measure_date_error_ms(3_600_000, 400), 0);
+    assert!(measure_date_error_ms(0, 400) >= 400);
+}
+
+/// A known issue: with the date of its command, the setpoint would arrive too old for the gateways.
+#[test]
+#[should_panic(expected = "dated over 0.2 s late")]
+fn setpoint_after_a_very_slow_status_reply_has_the_date_of_its_command() {
+    let error_ms = measure_date_error_ms(3_600_000, 1_600);
+    assert!(error_ms <= 200, "it is dated over 0.2 s late");
+}

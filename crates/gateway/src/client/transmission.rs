@@ -213,21 +213,18 @@ impl Transmission {
         };
         let previous_sequence = self.receipts.borrow().sequence;
         let overtake = |loss_count| advance_sequence(issuer.get_highest_sequence(), loss_count);
-        let sequence = match (
-            previous_sequence,
-            loss_count,
-            self.may_overtake(now, &issuer),
-        ) {
+        let (may_overtake, now_us) = (self.may_overtake(now, &issuer), clock.estimate_time_us(now));
+        let has_sequence_lead = issuer.get_highest_sequence() > now_us + CONCURRENCY_WINDOW_US;
+        let sequence = match (previous_sequence, loss_count, may_overtake) {
             (0, _, true) => overtake(0).max(given_at_us),
             (0, _, false) => self
                 .origin
                 .min_sequence
                 .max(issuer.number_delayed_command(given_at_us)),
             (_, Some(loss_count), true) => {
-                let now_us = clock.estimate_time_us(now);
                 let sequence = overtake(loss_count).max(now_us);
                 // It must not outrank a later command that no reply has reported yet.
-                if issuer.get_highest_sequence() > now_us + CONCURRENCY_WINDOW_US {
+                if has_sequence_lead {
                     sequence
                 } else {
                     (sequence.min(given_at_us + CONCURRENCY_WINDOW_US)).max(overtake(0))
@@ -236,7 +233,19 @@ impl Transmission {
             _ => previous_sequence.saturating_add(1),
         };
         (self.receipts).send_modify(|receipt| receipt.sequence = sequence);
-        Ok(issuer.sign_command(now, clock, self.command, sequence))
+        // While sequences are ahead, gateways order setpoints by their dates. A setpoint with a new sequence
+        // therefore has the date of its command, unless it would arrive older than `MAX_COMMAND_AGE`.
+        let is_backdated = matches!(self.command, Command::Setpoint { .. })
+            && has_sequence_lead
+            && may_overtake
+            && (previous_sequence == 0 || loss_count.is_some());
+        let issued_at = if is_backdated {
+            let margin = clock.get_uncertainty() + Duration::from_micros(CONCURRENCY_WINDOW_US);
+            (self.origin.given_at).max(now - MAX_COMMAND_AGE.saturating_sub(margin))
+        } else {
+            now
+        };
+        Ok(issuer.sign_command(issued_at, clock, self.command, sequence))
     }
 
     fn sign_by_wall_clock(&self) -> SignedRequest {
