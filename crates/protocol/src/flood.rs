@@ -82,12 +82,21 @@ pub struct Flood {
     earlier_quorums: Vec<(GatewaySet, Instant)>,
     /// A reading of the fleet clock, and when it was taken.
     pub clock: Option<(FleetTime, Instant)>,
+    /// Whether most sites have used the time of `clock`.
+    pub is_clock_established: bool,
     /// The newest setpoint of this gateway's previous process, until the node holds any.
     stored: Option<Signed<Setpoint>>,
     /// When the latest setpoint that the node has dropped with its key was issued.
     dropped_time: Option<FleetTime>,
     /// As the gateway that starts the epochs states it. Setpoints that were issued earlier have expired.
     pub superseded_before: Option<FleetTime>,
+}
+
+/// Returns the lifetime that `setpoint` has left at `time`. A node that introduces a setpoint into the mesh must
+/// state no more, because a node without the fleet time knows only the lifetime that its neighbors state.
+fn compute_remaining_ms(setpoint: &Setpoint, time: FleetTime) -> u32 {
+    let age_ms = time.0.saturating_sub(setpoint.issued_at.0);
+    u64::from(setpoint.lifetime_ms).saturating_sub(age_ms) as u32
 }
 
 impl Flood {
@@ -178,9 +187,7 @@ impl Flood {
     ) -> Result<(), SetpointError> {
         let sequence = signed.value.sequence;
         if (self.newest.as_ref()).is_none_or(|held| held.id.sequence < sequence) {
-            // A site without the fleet time knows only the lifetime that its neighbors state.
-            let age_ms = time.map_or(0, |time| time.0.saturating_sub(signed.value.issued_at.0));
-            let remaining_ms = u64::from(signed.value.lifetime_ms).saturating_sub(age_ms) as u32;
+            let remaining_ms = compute_remaining_ms(&signed.value, time.unwrap_or_default());
             self.accept(now, signed.clone(), remaining_ms, parameters)?;
         }
         match self.newest.as_ref().filter(|held| held.signed != signed) {
@@ -246,13 +253,12 @@ impl Flood {
             .take()
             .filter(|stored| self.is_new(stored.into()))
         {
-            let is_dated = (self.clock).is_some_and(|(time, _)| stored.value.issued_at <= time);
-            let lifetime_ms = if is_dated {
-                stored.value.lifetime_ms
-            } else {
-                0
-            };
             let issued_at = stored.value.issued_at;
+            // A provisional time may be slow, and then understates the age.
+            let lifetime_ms = (self.clock)
+                .map(|(time, read_at)| FleetTime(time.0 + (now - read_at).as_millis() as u64))
+                .filter(|time| self.is_clock_established && issued_at <= *time)
+                .map_or(0, |time| compute_remaining_ms(&stored.value, time));
             if self.accept(now, stored, lifetime_ms, parameters)
                 == Err(SetpointError::UnknownOperator)
             {
@@ -365,6 +371,17 @@ mod tests {
     use super::*;
     use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest, build_setpoint};
 
+    fn get_stated_lifetime_ms(flood: &Flood, now: Instant) -> u32 {
+        let Some(Frame::Setpoint {
+            remaining_lifetime_ms,
+            ..
+        }) = flood.poll_frame(now, &mut PeerFloodState::default())
+        else {
+            panic!("the frame is no setpoint");
+        };
+        remaining_lifetime_ms
+    }
+
     #[test]
     fn gateway_states_only_the_lifetime_that_a_submitted_setpoint_has_left() {
         let setpoint = build_setpoint(1, 0);
@@ -373,14 +390,34 @@ mod tests {
         flood
             .submit(now, Some(time), signed, &build_manifest(0).parameters)
             .unwrap();
-        let Some(Frame::Setpoint {
-            remaining_lifetime_ms,
-            ..
-        }) = flood.poll_frame(now, &mut PeerFloodState::default())
-        else {
-            panic!("the frame is no setpoint");
+        assert_eq!(get_stated_lifetime_ms(&flood, now), 3_000);
+    }
+
+    #[test]
+    fn restarted_gateway_states_only_the_lifetime_that_its_stored_setpoint_has_left() {
+        let sign_setpoint = |sequence, power_w| {
+            let setpoint = Setpoint {
+                power: Power(power_w),
+                ..build_setpoint(sequence, 50_000)
+            };
+            Signed::new(setpoint, &OPERATOR_SECRET)
         };
-        assert_eq!(remaining_lifetime_ms, 3_000);
+        for (time_ms, is_clock_established, expected_ms) in [
+            (56_000, true, 3_000),
+            (70_000, true, 0),
+            (40_000, true, 0),
+            (51_000, false, 0),
+        ] {
+            let mut flood = Flood {
+                clock: Some((FleetTime(time_ms), Instant(0))),
+                is_clock_established,
+                ..Flood::default()
+            };
+            flood.restore_setpoint(sign_setpoint(2, 2));
+            let (now, parameters) = (Instant(1_000_000), build_manifest(0).parameters);
+            (flood.accept(now, sign_setpoint(1, 1), 0, &parameters)).unwrap();
+            assert_eq!(get_stated_lifetime_ms(&flood, now), expected_ms);
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@ use nexbridge_scenario::{FaultAction, Scenario};
 use nexbridge_simulator::campaign::{
     Campaign, CampaignSummary, generate_random_scenario, run_campaign,
 };
+use nexbridge_simulator::{Simulation, SimulationOptions};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
@@ -82,5 +83,18 @@ fn a_saved_scenario_equals_the_generated_one() {
             scenario,
             "seed {seed}"
         );
+    }
+}
+
+#[test]
+fn expired_setpoint_stays_expired_after_rollbacks_and_clock_steps() {
+    let scenario = generate_random_scenario(Campaign::General, 5_301_464).unwrap();
+    for seed in 5_301_464..5_301_496 {
+        let options = SimulationOptions {
+            seed,
+            ..SimulationOptions::default()
+        };
+        let outcome = Simulation::new(&scenario, options).unwrap().finish();
+        assert_eq!(outcome.violations, [""; 0], "seed {seed}");
     }
 }

@@ -224,17 +224,3 @@ fn balancing_flow_of_a_large_island_does_not_exceed_the_command() {
         assert!(percent <= 1.0, "over_delivery_percent is {percent}");
     }
 }
-
-#[test]
-#[should_panic(expected = "setpoint_expiry")]
-fn expired_setpoint_stays_expired_after_rollbacks_and_clock_steps() {
-    let scenario = generate_random_scenario(Campaign::General, 5_301_464).unwrap();
-    for seed in 5_301_464..5_301_496 {
-        let options = SimulationOptions {
-            seed,
-            ..SimulationOptions::default()
-        };
-        let outcome = Simulation::new(&scenario, options).unwrap().finish();
-        assert_eq!(outcome.violations, [""; 0], "seed {seed}");
-    }
-}

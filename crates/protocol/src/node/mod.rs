@@ -399,6 +399,7 @@ impl Node {
     /// Must follow every change of the fleet clock.
     fn update_flood_clock(&mut self, now: Instant) {
         self.command.flood.clock = self.get_fleet_time(now).map(|time| (time, now));
+        self.command.flood.is_clock_established = self.has_established_time();
     }
 
     fn mark_all_links_pending(&mut self) {
