@@ -23,4 +23,4 @@ A model tester of this fix found three faults in it:
 | A returning gateway witnessed a stop before it had fetched the removal | It does not while a neighbor announces a later revision | `gateway_that_is_catching_up_witnesses_nothing` |
 | With half of the sites down, a delivered release ended with an earlier, unpublished removal | A release that all gateways have is witnessed. With a gateway down too, the stop still wins | `release_of_all_gateways_outlasts_an_unpublished_removal_without_most_sites` |
 
-The cut-off gateway's `stopped` refusal still ends holds, because a client cannot tell that the stop will be voided.
+The cut-off gateway's refusals [end no hold](removed-key-ends-valid-hold.md).

@@ -165,6 +165,12 @@ pub struct Acknowledgement {
     /// Why `holds_command` is false for a stop or a release.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unconfirmed_reason: Option<String>,
+    /// That of the status.
+    #[serde(default)]
+    pub manifest_revision: u64,
+    /// Of that revision, in hexadecimal.
+    #[serde(default)]
+    pub operator_keys: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -211,6 +217,9 @@ pub struct Refusal {
     pub manifest_revision: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gateway_mask: Option<u16>,
+    /// The operator key, in hexadecimal, of the stop in force, or else of the command with `highest_sequence`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub superseding_key: Option<Box<str>>,
 }
 
 impl RefusalCode {
@@ -237,6 +246,7 @@ impl Refusal {
             highest_sequence_time_ms: None,
             manifest_revision: None,
             gateway_mask: None,
+            superseding_key: None,
         }
     }
 }

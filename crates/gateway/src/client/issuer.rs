@@ -5,6 +5,7 @@
 
 use super::ClientError;
 use super::gateway_reports::{ClockSample, GatewayReport, GatewayReports};
+use super::receipt::OperatorKeys;
 use crate::api::{
     Acknowledgement, ConfirmationRequest, Refusal, RefusalCode, SetpointRequest, Status,
     StopRequest,
@@ -60,6 +61,7 @@ pub(super) struct Issuer {
     operator_key: SignerKey,
     fleet_id: [u8; 16],
     pub reports: GatewayReports,
+    pub operator_keys: OperatorKeys,
     /// The operator's choice in place of the manifest's gateways.
     pub named_gateways: Option<GatewaySet>,
     /// Of this client's newest command.
@@ -88,6 +90,7 @@ impl Issuer {
             secret,
             fleet_id: parameters.fleet_id,
             reports: GatewayReports::new(gateway_count, parameters.gateways),
+            operator_keys: OperatorKeys::default(),
             named_gateways: None,
             own_sequence: 0,
             reported_sequence: 0,
@@ -286,6 +289,12 @@ impl Issuer {
                     manifest: None,
                 };
                 self.reports.insert_report(gateway_index, report);
+                if acknowledgement.manifest_revision > self.operator_keys.revision {
+                    self.operator_keys = OperatorKeys {
+                        revision: acknowledgement.manifest_revision,
+                        keys: acknowledgement.operator_keys.clone(),
+                    };
+                }
             }
             Err(ClientError::Refused(refusal)) if refusal.fleet_time_ms.is_some() => {
                 return self.handle_refusal(gateway_index, exchange, request, refusal);

@@ -12,7 +12,7 @@ mod transmission;
 
 pub use hold::{Hold, HoldEnd, RENEWAL_INTERVAL};
 pub use operator::{OperatorClient, Submission};
-pub use receipt::{Outcome, Receipt};
+pub use receipt::{OperatorKeys, Outcome, Receipt};
 
 use crate::api::{
     Event, HistoryTable, ManifestReceipt, OutageList, Refusal, Status, get_variant_name,

@@ -13,6 +13,23 @@ pub enum Outcome {
     Unknown,
 }
 
+/// The operator keys of the newest manifest revision that a client knows.
+#[derive(Clone, Debug, Default)]
+pub struct OperatorKeys {
+    pub(super) revision: u64,
+    /// In hexadecimal.
+    pub(super) keys: Vec<String>,
+}
+
+impl OperatorKeys {
+    /// Whether the cause of `refusal` is the command of a key whose removal that gateway has missed.
+    fn is_caused_by_removed_key(&self, refusal: &Refusal) -> bool {
+        (refusal.manifest_revision).is_some_and(|revision| revision < self.revision)
+            && (refusal.superseding_key.as_deref())
+                .is_some_and(|key| self.keys.iter().all(|other| other != key))
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Receipt {
     pub sequence: u64,
@@ -24,6 +41,8 @@ pub struct Receipt {
     pub is_repeated: bool,
     /// Whether this is a renewal of a command that a gateway has acknowledged.
     pub was_acknowledged: bool,
+    /// As of the newest reply.
+    pub operator_keys: OperatorKeys,
 }
 
 impl Receipt {
@@ -68,12 +87,16 @@ impl Receipt {
                 || !is_accepted
                 || (refusal.holds_command != Some(false) && !self.is_delivered())
         };
-        if self
-            .iter_refusals(RefusalCode::Stopped)
-            .any(is_stop_current)
-        {
+        let iter_valid_refusals = |code| {
+            (self.iter_refusals(code))
+                .filter(|refusal| !self.operator_keys.is_caused_by_removed_key(refusal))
+        };
+        let is_superseded = iter_valid_refusals(RefusalCode::StaleSequence)
+            .next()
+            .is_some();
+        if iter_valid_refusals(RefusalCode::Stopped).any(is_stop_current) {
             Some(HoldEnd::Stopped)
-        } else if self.has_refusal(RefusalCode::StaleSequence) && !self.is_delivered() {
+        } else if is_superseded && !self.is_delivered() {
             Some(HoldEnd::Superseded)
         } else if self.has_refusal(RefusalCode::ExceedsRating) && !is_accepted {
             Some(HoldEnd::Refused)

@@ -30,6 +30,8 @@ fn build_acknowledgement(sequence: u64, holds_command: bool) -> Acknowledgement 
         fleet_time_ms: read_fleet_time_ms(),
         expires_in_ms: 0,
         unconfirmed_reason: None,
+        manifest_revision: 2,
+        operator_keys: vec!["current".into()],
         holds_command,
     }
 }
@@ -331,6 +333,45 @@ fn stop_at_a_minority_gateway_ends_a_hold_only_if_it_is_newer() {
             };
             assert_eq!(receipt.find_hold_end(), expected_end, "{receipt:?}");
         }
+    }
+}
+
+#[test]
+fn command_at_a_minority_gateway_ends_a_hold_unless_its_key_has_been_removed() {
+    let runtime = Runtime::new().unwrap();
+    for (code, key, revision, expected_end) in [
+        (RefusalCode::Stopped, "other", 1, None),
+        (RefusalCode::StaleSequence, "other", 1, None),
+        (RefusalCode::Stopped, "current", 1, Some(HoldEnd::Stopped)),
+        (RefusalCode::Stopped, "other", 3, Some(HoldEnd::Stopped)),
+        (
+            RefusalCode::StaleSequence,
+            "current",
+            1,
+            Some(HoldEnd::Superseded),
+        ),
+    ] {
+        let refuse = post(async move || Refusal {
+            holds_command: Some(false),
+            manifest_revision: Some(revision),
+            superseding_key: Some(key.into()),
+            ..build_refusal(code, u64::MAX / 2)
+        });
+        // The majority takes the command, and is unavailable for its renewal.
+        let request_count = Arc::new(AtomicU64::new(0));
+        let accept_once = post(
+            async move || match request_count.fetch_add(1, Ordering::Relaxed) {
+                0 => Ok(Json(build_acknowledgement(0, true))),
+                _ => Err(Refusal::new(RefusalCode::Unavailable, "scripted")),
+            },
+        );
+        let routers = [refuse, accept_once]
+            .map(|handler| axum::Router::new().route("/v1/setpoints", handler));
+        let operator = start_routers(&runtime, routers.into_iter());
+        let mut submission = operator.submit_setpoint(Power(3), LIFETIME);
+        submission.wait_for_all_replies();
+        let receipt = submission.renew_setpoint(LIFETIME).wait_for_all_replies();
+        assert_eq!(receipt.find_hold_end(), expected_end, "{receipt:?}");
     }
 }
 

@@ -384,7 +384,11 @@ impl Transmission {
         if reply.is_ok() {
             self.end_earlier_holds();
         }
-        (self.receipts).send_modify(|receipt| receipt.replies[gateway_index] = Some(reply));
+        let operator_keys = self.transmitter.lock_issuer().operator_keys.clone();
+        self.receipts.send_modify(|receipt| {
+            receipt.replies[gateway_index] = Some(reply);
+            receipt.operator_keys = operator_keys;
+        });
     }
 
     fn end_earlier_holds(&self) {

@@ -47,6 +47,13 @@ pub struct Watermark {
 /// Replaces the `operator_key` of a watermark that the removal of its key has limited.
 const REMOVED_KEY: [u8; 32] = [0; 32];
 
+impl Watermark {
+    /// Returns `None` once the gateway knows of the key's removal.
+    pub(super) fn get_operator_key(self) -> Option<SignerKey> {
+        (self.operator_key != REMOVED_KEY).then_some(SignerKey(self.operator_key))
+    }
+}
+
 pub(super) struct Admission {
     pub watermark: Option<Watermark>,
     /// The watermark as of when the gateway last held the command.
@@ -122,8 +129,8 @@ impl Admission {
         time: FleetTime,
     ) {
         let is_revoked = |watermark: &Watermark| {
-            watermark.operator_key != REMOVED_KEY
-                && !(parameters.operator_keys).contains(&SignerKey(watermark.operator_key))
+            (watermark.get_operator_key())
+                .is_some_and(|key| !parameters.operator_keys.contains(&key))
         };
         // What a gateway has taken while it was cut off has superseded nothing.
         if self.watermark.as_ref().is_some_and(is_revoked) {

@@ -360,6 +360,10 @@ impl FleetView {
             fleet_time_ms: self.get_fleet_time(now).0,
             expires_in_ms: 0,
             unconfirmed_reason: None,
+            manifest_revision: self.parameters.revision,
+            operator_keys: (self.parameters.operator_keys.iter())
+                .map(|key| hex::encode(key.0))
+                .collect(),
             holds_command: (self.get_fresh_report(now))
                 .is_some_and(|report| report.gateways.is_majority_of(voters)),
         }

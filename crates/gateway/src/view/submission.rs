@@ -3,6 +3,7 @@
 use super::{FleetView, MAX_COMMAND_AGE};
 use crate::api::{Refusal, RefusalCode};
 use nexbridge_protocol::Node;
+use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{FleetTime, GatewaySet, Instant, StopOrder};
 
 /// As much as `issued_at_ms` may be ahead.
@@ -98,7 +99,18 @@ impl FleetView {
             holds_command: Some(report.is_some_and(|report| report.holds_command)),
             manifest_revision: Some(self.parameters.revision),
             gateway_mask: Some(self.parameters.gateways.0),
+            superseding_key: (self.find_superseding_key()).map(|key| hex::encode(key.0).into()),
             ..refusal
+        }
+    }
+
+    fn find_superseding_key(&self) -> Option<SignerKey> {
+        let highest_sequence = self.admission.get_highest_sequence();
+        match &self.stop_order {
+            Some(order) if order.state.is_stopped || order.state.sequence == highest_sequence => {
+                Some(order.operator_key)
+            }
+            _ => self.admission.watermark?.get_operator_key(),
         }
     }
 
@@ -230,6 +242,25 @@ mod tests {
             Some(1_000)
         );
         assert!(submit_release(1_000).is_ok());
+    }
+
+    #[test]
+    fn refusal_names_the_key_of_the_stop_or_else_of_the_highest_sequence() {
+        let (mut view, _) = start_gateway();
+        let (setpoint, order_key) = (build_setpoint(9, TIME.0), SignerKey([7; 32]));
+        (view.admission).update_watermark(Some(&setpoint), &view.parameters, TIME);
+        for (is_stopped, expected_key) in [(true, order_key), (false, setpoint.operator_key)] {
+            let order = StopOrder {
+                operator_key: order_key,
+                ..build_order(is_stopped, TIME.0)
+            };
+            view.set_stop_order(Instant(0), Some(order));
+            let refusal = view.complete_refusal(Instant(0), Refusal::new(RefusalCode::Stopped, ""));
+            assert_eq!(
+                refusal.superseding_key,
+                Some(hex::encode(expected_key.0).into())
+            );
+        }
     }
 
     #[test]
