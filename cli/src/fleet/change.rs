@@ -4,7 +4,7 @@ use super::{DirectoryArgument, parse_public_key};
 use anyhow::{Context, Result, ensure};
 use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::build::FIRST_REVISION;
-use nexbridge_fleet::change::Change;
+use nexbridge_fleet::change::{Change, list_underconnected_sites};
 use nexbridge_fleet::enrollment::read_enrollment;
 use nexbridge_fleet::host::remove_retired_nodes;
 use nexbridge_fleet::price::parse_price;
@@ -241,6 +241,7 @@ pub fn commit_change(change: Change, options: &ChangeOptions) -> Result<()> {
         Some(client) => check_gateway_revisions(&authority, client)?,
         None => None,
     };
+    let old_manifest = authority.get_manifest().clone();
     let update = match state {
         Some(state) => authority.commit_change_at(&change, state.fleet_time)?,
         None => authority.commit_change(&change)?,
@@ -252,6 +253,12 @@ pub fn commit_change(change: Change, options: &ChangeOptions) -> Result<()> {
         update.added_links.len(),
         update.removed_links.len()
     );
+    for (id, degree) in list_underconnected_sites(&old_manifest, authority.get_manifest())? {
+        eprintln!(
+            "warning: the neighbor count of site {id} falls to {degree}, which weakens its privacy, \
+             because too few sites have an address and a free link"
+        );
+    }
     if let Change::Add(Member { id, .. })
     | Change::Rekey(Member { id, .. })
     | Change::SetRatings(id, _) = change

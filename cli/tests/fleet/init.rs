@@ -1,6 +1,6 @@
 //! `site init`, `fleet init` and `fleet check`.
 
-use crate::harness::{RATINGS, TestFleet};
+use crate::harness::{RATINGS, TestFleet, assert_contains};
 use nexbridge_fleet::host::HostPlan;
 use nexbridge_fleet::{FleetDirectory, read_manifest, read_secret_key};
 use std::fs;
@@ -184,4 +184,25 @@ fn operator_key_replaces_the_generated_one_and_prices_are_in_currency_units() {
     assert!(!fleet.get_directory().get_operator_key_path().exists());
     let manifest = read_manifest(&fleet.get_directory().get_manifest_path()).unwrap();
     assert_eq!(manifest.value.parameters.tariff_micros_per_kwh, -15_000);
+}
+
+#[test]
+fn retirement_names_the_sites_that_fall_below_four_neighbors() {
+    let fleet = TestFleet::create_empty();
+    for id in 0..7 {
+        let address = format!("--address 127.0.0.1:{}", fleet.first_port + id);
+        let address = if id < 4 { &address } else { "" };
+        fleet.run(&format!("site init owners --id {id} {RATINGS} {address}"));
+    }
+    let port = fleet.first_port + 7;
+    fleet.run(&format!(
+        "site init owners --id g0 --address 127.0.0.1:{port}"
+    ));
+    fleet.run("fleet init --enrollments owners");
+    assert_contains(
+        &fleet.run("fleet retire 0 --force --no-publish"),
+        &["site 4 falls to 3", "site 6 falls to 3"],
+    );
+    fleet.run("fleet retire 1 --force --no-publish");
+    fleet.assert_refused("fleet retire 2 --no-publish", "single neighbor");
 }

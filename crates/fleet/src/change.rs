@@ -95,6 +95,7 @@ impl Change {
                         .any(|member| !member.id.is_gateway() && !member.is_retiring),
                     "site {id} is the last site of the fleet"
                 );
+                check_removal(old, id)?;
             }
             &Self::Retire(id) | &Self::CompleteRetirement(id) => {
                 new.members.remove(find_index(id)?);
@@ -204,14 +205,39 @@ fn check_key_is_new(manifest: &Manifest, member: &Member) -> Result<()> {
     }
 }
 
+/// Fails if the removal of site `id` would fail, or would reveal another site's values to its only neighbor.
+fn check_removal(old: &Manifest, id: NodeId) -> Result<()> {
+    let new = Change::Retire(id).derive_manifest(old)?;
+    match (list_underconnected_sites(old, &new)?.iter()).find(|(_, degree)| *degree < 2) {
+        Some((site, _)) => bail!(
+            "site {site} would keep a single neighbor, which could read its power and position; \
+             first give more sites an address with `nexbridge fleet rekey`"
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Returns the sites of `new` that have lost a neighbor since `old` and have fewer than required, each with its degree.
+pub fn list_underconnected_sites(old: &Manifest, new: &Manifest) -> Result<Vec<(NodeId, usize)>> {
+    let (old, new) = (build_graph(old)?, build_graph(new)?);
+    Ok((new.ids.iter().enumerate())
+        .map(|(vertex, &id)| (id, new.get_degree(vertex)))
+        .filter(|&(id, degree)| {
+            degree < new.get_required_degree()
+                && (old.find_vertex(id)).is_some_and(|vertex| degree < old.get_degree(vertex))
+        })
+        .collect())
+}
+
+fn build_graph(manifest: &Manifest) -> Result<Graph> {
+    Graph::new(
+        manifest.members.iter().map(|member| member.id),
+        &manifest.links,
+    )
+}
+
 /// Gives the `affected` nodes enough neighbors, or an existing member as many as it can get, and bypasses the cut points that `old` did not have.
 fn restore_links(old: &Manifest, new: &mut Manifest, affected: &[NodeId]) -> Result<()> {
-    let build_graph = |manifest: &Manifest| {
-        Graph::new(
-            manifest.members.iter().map(|member| member.id),
-            &manifest.links,
-        )
-    };
     let old_graph = build_graph(old)?;
     let old_search = old_graph.find_separations();
     let get_address = |id| new.find_member(id)?.address;

@@ -67,18 +67,50 @@ fn site_joins_a_mesh_without_a_free_link() {
     assert_eq!(report.site_counts_by_degree, [(4, 1), (8, 20)].into());
 }
 
-#[test]
-fn site_retires_although_its_neighbors_behind_nat_cannot_get_another_link() {
+/// Sites 0 to 3 have an address, and sites 4 to 6 do not.
+fn build_manifest_with_nat() -> Manifest {
     let links = (0..4).flat_map(|a| (a + 1..7).map(move |b| (NodeId(a), NodeId(b))));
     let get_public_address = |id: NodeId| (id.0 < 4 || id.is_gateway()).then(|| get_address(id));
     let specification = build_specification(7, Some(links.collect()));
-    let old = specification
+    specification
         .generate_fleet(get_public_address)
         .unwrap()
-        .manifest;
+        .manifest
+}
+
+fn remove_sites(manifest: Manifest, ids: std::ops::Range<u32>) -> Manifest {
+    ids.fold(manifest, |manifest, id| {
+        (Change::Retire(NodeId(id)).derive_manifest(&manifest)).unwrap()
+    })
+}
+
+#[test]
+fn site_retires_although_its_neighbors_behind_nat_cannot_get_another_link() {
+    let old = build_manifest_with_nat();
     let new = Change::Retire(NodeId(0)).derive_manifest(&old).unwrap();
     let report = TopologyReport::new((1..7).map(NodeId), &new.links).unwrap();
     assert_eq!(report.site_counts_by_degree, [(3, 3), (5, 3)].into());
+    assert_eq!(
+        list_underconnected_sites(&old, &new).unwrap(),
+        [4, 5, 6].map(|id| (NodeId(id), 3))
+    );
+}
+
+#[test]
+fn retirement_does_not_begin_if_it_would_leave_a_site_with_one_neighbor() {
+    let begin_retirement = |id| {
+        let manifest = remove_sites(build_manifest_with_nat(), 0..id);
+        Change::BeginRetirement(NodeId(id)).derive_manifest(&manifest)
+    };
+    begin_retirement(1).unwrap();
+    assert_error(begin_retirement(2), "site 4 would keep a single neighbor");
+}
+
+#[test]
+fn retirement_does_not_begin_if_the_removal_would_split_the_mesh() {
+    let manifest = remove_sites(build_manifest_with_nat(), 0..3);
+    let result = Change::BeginRetirement(NodeId(3)).derive_manifest(&manifest);
+    assert_error(result, "would split the mesh");
 }
 
 #[test]
