@@ -4,6 +4,7 @@ use crate::harness::{TestFleet, wait_until};
 use crate::support::send_signal;
 use nexbridge_fleet::ProcessSet;
 use nexbridge_fleet::host::{HostPlan, find_supervisor};
+use nexbridge_gateway::api::{OutageCause, OutageList};
 use std::fs;
 use std::io::Write;
 use std::net::UdpSocket;
@@ -44,6 +45,28 @@ fn supervisor_restarts_processes_and_down_leaves_none() {
     assert!(fleet.run("fleet down").contains("Stopped"));
     assert_eq!(fleet.count_processes(), 0);
     assert!(fleet.run("fleet down").contains("not up"));
+}
+
+#[test]
+fn sites_that_are_terminated_in_an_idle_fleet_are_listed_as_maintenance() {
+    let fleet = TestFleet::create(6, "");
+    fleet.run("fleet up");
+    fleet.wait_for_sites(6);
+    for name in ["1", "2", "3"] {
+        fleet.stop_process(name);
+    }
+    let mut causes = Vec::new();
+    wait_until("three sites are listed as unreachable", || {
+        let list: Option<OutageList> = fleet.fetch_json("status --unreachable --json");
+        let outages = (list.iter().filter(|list| list.is_current)).flat_map(|list| &list.outages);
+        causes = Vec::from_iter(
+            outages
+                .filter(|outage| !outage.is_reachable)
+                .map(|outage| outage.cause),
+        );
+        causes.len() == 3
+    });
+    assert_eq!(causes, [OutageCause::Maintenance; 3]);
 }
 
 #[test]

@@ -271,6 +271,8 @@ impl Runtime {
                     handler();
                     controller.set_drained(true);
                     self.drain_deadline = Some(now + MAX_DRAIN_DURATION);
+                    // An idle site exits after this pass, which must send the notice of its drain.
+                    self.event_loop.wake_services(now);
                 }
                 _ => self.handle.stop(),
             }
