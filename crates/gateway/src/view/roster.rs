@@ -17,6 +17,7 @@ const MAX_OBSERVATION_DELAY_MS: u64 = 5_000;
 pub type WatchdogTimeouts = BTreeMap<u32, Option<u16>>;
 
 struct UncontrolledSite {
+    id: NodeId,
     rating_w: i64,
     until_ms: u64,
     is_reachable: bool,
@@ -68,9 +69,16 @@ impl Roster {
     }
 
     /// Sums the ratings of the listed sites whose batteries may deliver unmetered power at `time`.
-    pub fn compute_uncontrolled_power(&self, time: FleetTime, includes_unreachable: bool) -> i64 {
+    /// No watchdog idles the battery of an excluded site, which may still be running.
+    pub fn compute_uncontrolled_power(
+        &self,
+        time: FleetTime,
+        includes_unreachable: bool,
+        is_excluded: impl Fn(NodeId) -> bool,
+    ) -> i64 {
         (self.uncontrolled.iter())
-            .filter(|site| time.0 < site.until_ms && (site.is_reachable || includes_unreachable))
+            .filter(|site| time.0 < site.until_ms || is_excluded(site.id))
+            .filter(|site| site.is_reachable || includes_unreachable)
             .map(|site| site.rating_w)
             .sum()
     }
@@ -173,11 +181,12 @@ impl Roster {
             };
             let uncontrolled_until_ms = may_deliver
                 .then(|| known_until_ms.unwrap_or(self.compute_idle_time_ms(site_id, time)));
-            (self.uncontrolled).extend(uncontrolled_until_ms.map(|until_ms| UncontrolledSite {
+            self.uncontrolled.push(UncontrolledSite {
+                id: member.id,
                 rating_w: member.nameplate.get_rating().0,
-                until_ms,
+                until_ms: uncontrolled_until_ms.unwrap_or(0),
                 is_reachable,
-            }));
+            });
             outages.push(Outage {
                 site_id,
                 capacity_wh,

@@ -8,6 +8,7 @@ use crate::api::{
     ActiveSetpoint, ActiveStop, BalancingState, OutageList, SettlementProgress, Status,
     SustainablePower,
 };
+use nexbridge_audit::{AuditStatus, Sanction};
 use nexbridge_dispatch::{LaneUnit, READING_AGE, READING_TIMEOUT};
 use nexbridge_membership::SoftwareVersion;
 use nexbridge_types::manifest::Finish;
@@ -22,6 +23,10 @@ const SIGNIFICANT_DIGIT_COUNT: u32 = 3;
 
 impl FleetView {
     pub fn build_status(&self, now: Instant) -> Status {
+        self.build_status_with_audit(now, &self.audit.get_status())
+    }
+
+    pub(super) fn build_status_with_audit(&self, now: Instant, audit: &AuditStatus) -> Status {
         let report = self.round.as_ref().map(|round| &round.report);
         let fresh_report = self.get_fresh_report(now);
         let round_age = self.round.as_ref().map(|round| round.get_age(now));
@@ -86,7 +91,8 @@ impl FleetView {
             reachable_site_count: report.map(|report| report.site_count),
             unreachable_site_count: report.map(|report| self.count_unreachable_sites(report)),
             unreachable_capacity_wh: report.map(|report| self.compute_unreachable_capacity(report)),
-            uncontrolled_w: report.and_then(|report| self.compute_uncontrolled_power(now, report)),
+            uncontrolled_w: report
+                .and_then(|report| self.compute_uncontrolled_power(now, report, audit)),
             out_of_service_capacity_wh: report.map(|report| {
                 (report.reachable_capacity - report.in_service_capacity)
                     .0
@@ -123,7 +129,7 @@ impl FleetView {
             exclusions: Vec::new(),
         };
         status.alarms = list_alarms(&status);
-        add_audit_status(&mut status, &self.audit.get_status());
+        add_audit_status(&mut status, audit);
         status
     }
 
@@ -160,7 +166,12 @@ impl FleetView {
         }
     }
 
-    fn compute_uncontrolled_power(&self, now: Instant, report: &RoundReport) -> Option<i64> {
+    fn compute_uncontrolled_power(
+        &self,
+        now: Instant,
+        report: &RoundReport,
+        audit: &AuditStatus,
+    ) -> Option<i64> {
         let has_unreachable_sites = self.count_unreachable_sites(report) > 0;
         if has_unreachable_sites {
             self.find_listed_capacity(report)?;
@@ -173,8 +184,14 @@ impl FleetView {
         self.roster.unreachable?;
         let time = self.get_fleet_time(now);
         let unlisted_wh = self.compute_unlisted_capacity(report);
+        let is_excluded = |id| {
+            audit.verdicts.iter().any(|verdict| {
+                verdict.site == id
+                    && matches!(verdict.sanction, Sanction::Named | Sanction::Suspended)
+            })
+        };
         Some(
-            (self.roster).compute_uncontrolled_power(time, has_unreachable_sites)
+            (self.roster).compute_uncontrolled_power(time, has_unreachable_sites, is_excluded)
                 + self.roster.estimate_unlisted_power(time, unlisted_wh),
         )
     }

@@ -29,7 +29,7 @@ fn power_may_flow_at_a_lost_site_until_its_watchdog_expires() {
     apply_states(&mut restarted, [None; 3], 11_000);
     for (time_ms, site_count) in [(11_000, 3), (12_000, 2), (70_000, 1)] {
         for roster in [&roster, &restarted] {
-            let power_w = roster.compute_uncontrolled_power(FleetTime(time_ms), true);
+            let power_w = roster.compute_uncontrolled_power(FleetTime(time_ms), true, |_| false);
             assert_eq!(power_w, site_count * rating_w, "at {time_ms} ms");
         }
     }

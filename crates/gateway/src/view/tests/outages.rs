@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::api::OutageCause;
+use nexbridge_audit::{AuditStatus, Sanction, Verdict};
 use nexbridge_membership::SiteState::{self, *};
 use nexbridge_membership::{SiteDetails, SiteReport, SoftwareVersion, Summary};
 
@@ -157,4 +158,32 @@ fn retired_site_does_not_count_as_having_saved() {
     deliver_census(&mut view, 0, InService, 0);
     view.parameters.site_count = 3;
     assert_eq!(view.build_status(Instant(0)).settlement.saved_site_count, 3);
+}
+
+#[test]
+fn excluded_site_stays_uncontrolled_because_it_may_keep_writing_to_its_battery() {
+    for sanction in [Sanction::Named, Sanction::Suspended] {
+        let mut view = start_view();
+        deliver_census(&mut view, 0, InService, 0);
+        deliver_census(&mut view, 10, Offline, 0);
+        assert_eq!(
+            deliver_round(&mut view, 70, Offline).uncontrolled_w,
+            Some(0)
+        );
+        let verdict = Verdict {
+            fleet_id: view.parameters.fleet_id,
+            gateway: view.id,
+            issued_at: FleetTime(0),
+            site: NodeId(0),
+            site_key: build_manifest(4).members[0].keys.signing,
+            site_rating: Power(get_rating_w()),
+            sanction,
+        };
+        let audit = AuditStatus {
+            verdicts: vec![verdict],
+            ..AuditStatus::default()
+        };
+        let status = view.build_status_with_audit(Instant(70_000_000), &audit);
+        assert_eq!(status.uncontrolled_w, Some(get_rating_w()));
+    }
 }
