@@ -79,11 +79,13 @@ impl<'a> Writer<'a> {
             .len()
             .saturating_sub(MAX_PENDING_RECORD_COUNT);
         self.pending_records.drain(..excess_count);
-        let history = match &mut self.history {
+        // A writer whose repair has failed has no file, so every failure opens a new one.
+        let mut history = match self.history.take() {
             Some(history) => history,
-            None => (self.history).insert(HistoryWriter::open(&self.state.storage.directory)?),
+            None => HistoryWriter::open(&self.state.storage.directory)?,
         };
         history.append_records(&self.pending_records)?;
+        self.history = Some(history);
         self.pending_records.clear();
         (self.state.unstored_since_us).store(u64::MAX, Ordering::Relaxed);
         Ok(())

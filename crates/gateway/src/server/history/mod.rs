@@ -1,6 +1,7 @@
 //! The gateway's history in SQLite: power once a second, commands, events and hourly scores.
 //! See `journal/gateway-history.md`.
 
+mod repair;
 pub(super) mod routes;
 mod scores;
 
@@ -8,14 +9,16 @@ use crate::api::{
     Event, EventKind, HistoryTable, HourlyScore, PowerSample, Status, get_variant_name,
 };
 use anyhow::{Context, Result};
+use repair::{is_corruption, repair_history};
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, ErrorCode, OpenFlags, params};
+use rusqlite::{Connection, OpenFlags, params};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 const FILE_NAME: &str = "history.sqlite";
 /// The logs of release 0.1.0, oldest first.
 const LEGACY_EVENT_FILE_NAMES: [&str; 2] = ["events.1.jsonl", "events.jsonl"];
+const TABLE_NAMES: [&str; 4] = ["power", "scores", "events", "commands"];
 const HOUR_MS: u64 = 3_600_000;
 /// No 13 months have more than 397 days.
 const RETENTION_MS: u64 = 400 * 24 * HOUR_MS;
@@ -74,48 +77,39 @@ pub(super) enum Record {
     Event(Event),
 }
 
+fn open_database(path: &Path) -> rusqlite::Result<Connection> {
+    let connection = Connection::open(path)?;
+    connection.execute_batch(SCHEMA)?;
+    let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    for (new_version, migration) in (1..).zip(MIGRATIONS).skip(version as usize) {
+        connection.execute_batch(&format!(
+            "BEGIN; {migration} PRAGMA user_version = {new_version}; COMMIT;"
+        ))?;
+    }
+    Ok(connection)
+}
+
 pub(super) struct HistoryWriter {
+    path: PathBuf,
     connection: Connection,
     /// That of the newest measurement.
     unreachable_site_count: u32,
 }
 
 impl HistoryWriter {
-    /// Sets a damaged file aside, because a gateway must take commands without its history.
     pub fn open(directory: &Path) -> Result<Self> {
         let path = directory.join(FILE_NAME);
-        let open_database = || -> rusqlite::Result<Connection> {
-            let connection = Connection::open(&path)?;
-            connection.execute_batch(SCHEMA)?;
-            let version: u32 =
-                connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-            for (new_version, migration) in (1..).zip(MIGRATIONS).skip(version as usize) {
-                connection.execute_batch(&format!(
-                    "BEGIN; {migration} PRAGMA user_version = {new_version}; COMMIT;"
-                ))?;
-            }
-            Ok(connection)
-        };
-        let mut connection = open_database();
-        if let Err(error) = &connection
-            && let Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt) =
-                error.sqlite_error_code()
-        {
-            let time_ms = nexbridge_node::read_wall_clock(None).0;
-            let damaged_path = path.with_extension(format!("damaged-{time_ms}"));
-            log::error!(
-                "moving {} to {}: {error}",
-                path.display(),
-                damaged_path.display()
-            );
-            std::fs::rename(&path, damaged_path)?;
-            connection = open_database();
+        let mut connection = open_database(&path);
+        if connection.as_ref().is_err_and(is_corruption) {
+            repair_history(&path)?;
+            connection = open_database(&path);
         }
         let mut writer = Self {
             connection: connection.with_context(|| format!("cannot open {}", path.display()))?,
+            path,
             unreachable_site_count: 0,
         };
-        writer.import_legacy_events(directory)?;
+        writer.run_with_repair(|writer| writer.import_legacy_events(directory))?;
         Ok(writer)
     }
 
@@ -138,11 +132,28 @@ impl HistoryWriter {
                 records.extend(events.map(Record::Event));
             }
         }
-        self.append_records(&records)
+        self.insert_records(&records)
+    }
+
+    /// Repairs the file and repeats `operation` if that meets damage.
+    fn run_with_repair(&mut self, operation: impl Fn(&mut Self) -> Result<()>) -> Result<()> {
+        match operation(self) {
+            Err(error) if error.downcast_ref().is_some_and(is_corruption) => {
+                self.connection = Connection::open_in_memory()?;
+                repair_history(&self.path)?;
+                self.connection = open_database(&self.path)?;
+                operation(self)
+            }
+            result => result,
+        }
     }
 
     /// Stores all of `records` or none.
     pub fn append_records(&mut self, records: &[Record]) -> Result<()> {
+        self.run_with_repair(|writer| writer.insert_records(records))
+    }
+
+    fn insert_records(&mut self, records: &[Record]) -> Result<()> {
         let transaction = self.connection.transaction()?;
         for record in records {
             match record {
@@ -204,7 +215,7 @@ fn insert_status(connection: &Connection, status: &Status, is_command_known: boo
     if shortfall_w.is_some() {
         scores::add_missed_commands(connection, time_ms)?;
     }
-    for table in ["power", "scores", "events", "commands"] {
+    for table in TABLE_NAMES {
         let mut delete = connection.prepare_cached(&format!(
             "DELETE FROM {table} WHERE rowid IN
                 (SELECT rowid FROM {table} WHERE time_ms < ? LIMIT {MAX_DELETED_ROW_COUNT})"

@@ -262,3 +262,45 @@ fn history_of_release_0_2_0_keeps_its_rows_and_takes_new_ones() {
         assert_eq!(export_table(directory.path(), table).len(), 1 + row_count);
     }
 }
+
+#[test]
+fn damaged_page_costs_only_its_own_rows_and_no_later_one() {
+    const ROW_COUNT: u64 = 3_000;
+    const PAGE_LENGTH: usize = 4_096;
+    let build_statuses = |range_s: Range<u64>| {
+        Vec::from_iter(range_s.map(|time_s| build_status(START_MS + time_s * 1000, 5, Some(5))))
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join(FILE_NAME);
+    let mut records = build_statuses(0..ROW_COUNT);
+    records.push(Record::Event(build_event(START_MS)));
+    let open_writer = || HistoryWriter::open(directory.path()).unwrap();
+    open_writer().append_records(&records).unwrap();
+    let expected_rows = export_table(directory.path(), HistoryTable::Power);
+
+    // The writer reads the first and the last page of a table, and only an export reads the others.
+    let query =
+        "SELECT pageno, ncell FROM dbstat WHERE name = 'power' AND pagetype = 'leaf' ORDER BY path";
+    let pages: Vec<(u32, u32)> = (Connection::open(&path).unwrap().prepare(query).unwrap())
+        .query_map([], |row| row.try_into())
+        .unwrap()
+        .map(Result::unwrap)
+        .collect();
+    let damaged_pages = [0, pages.len() / 2, pages.len() - 1].map(|index| pages[index]);
+    let mut content = std::fs::read(&path).unwrap();
+    for (page, _) in damaged_pages {
+        content[(page as usize - 1) * PAGE_LENGTH..][..PAGE_LENGTH].fill(0xff);
+    }
+    std::fs::write(&path, content).unwrap();
+
+    let later_records = build_statuses(ROW_COUNT..ROW_COUNT + 1);
+    open_writer().append_records(&later_records).unwrap();
+    let mut rows = export_table(directory.path(), HistoryTable::Power);
+    assert!(rows.pop().unwrap() > expected_rows[ROW_COUNT as usize]);
+    assert!(rows.iter().all(|row| expected_rows.contains(row)));
+    let lost_count = expected_rows.len() - rows.len();
+    let damaged_count: u32 = damaged_pages.iter().map(|(_, row_count)| row_count).sum();
+    assert_eq!(lost_count, damaged_count as usize);
+    let events = HistoryReader::new(directory.path()).read_events(10, false);
+    assert_eq!(events.unwrap(), [build_event(START_MS)]);
+}
