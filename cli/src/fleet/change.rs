@@ -10,7 +10,7 @@ use nexbridge_fleet::host::remove_retired_nodes;
 use nexbridge_fleet::price::parse_price;
 use nexbridge_fleet::version_1::is_version_1;
 use nexbridge_fleet::{
-    FleetDirectory, FleetSettings, generate_secret_key, read_manifest, write_secret_key,
+    FleetDirectory, FleetSettings, generate_secret_key, read_current_manifest, write_secret_key,
 };
 use nexbridge_gateway::api::Status;
 use nexbridge_gateway::client::GatewayClient;
@@ -179,8 +179,7 @@ fn run_operator_command(command: OperatorCommand) -> Result<()> {
             vec![secret.derive_public_keys().signing]
         }
         OperatorCommand::List(directory) => {
-            read_manifest(&directory.open()?.get_manifest_path())?
-                .value
+            read_current_manifest(&directory.open()?.get_manifest_path())?
                 .parameters
                 .operator_keys
         }

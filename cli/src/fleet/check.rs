@@ -4,7 +4,7 @@ use anyhow::ensure;
 use nexbridge_fleet::topology::{
     MAX_DEGREE, MIN_DEGREE, TopologyReport, has_local_defects, propose_links,
 };
-use nexbridge_fleet::{FleetDirectory, read_manifest};
+use nexbridge_fleet::{FleetDirectory, read_current_manifest};
 use nexbridge_tables::{Link, read_links, read_sites, write_links};
 use nexbridge_types::{Manifest, NodeId};
 use std::collections::BTreeMap;
@@ -37,7 +37,7 @@ fn load_mesh(path: &Path) -> anyhow::Result<Mesh> {
             members,
             mut links,
             ..
-        } = read_manifest(&directory.get_manifest_path())?.value;
+        } = read_current_manifest(&directory.get_manifest_path())?;
         println!("Revision:    {}", parameters.revision);
         links.retain(|link| !link.1.is_gateway());
         return Ok(Mesh {

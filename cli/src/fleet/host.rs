@@ -7,7 +7,7 @@ use nexbridge_fleet::host::{
     restart_processes, run_supervisor, start_supervisor, stop_supervisor, wait_until,
 };
 use nexbridge_fleet::version_1::is_version_1;
-use nexbridge_fleet::{FleetDirectory, read_manifest};
+use nexbridge_fleet::{FleetDirectory, read_current_manifest};
 use nexbridge_gateway::client::{ClientOptions, GatewayClient};
 use nexbridge_types::{GatewaySet, NodeId};
 use std::io::Write;
@@ -79,18 +79,18 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             let manifest_path = directory.get_manifest_path();
             let manifest = manifest_path
                 .exists()
-                .then(|| read_manifest(&manifest_path))
+                .then(|| read_current_manifest(&manifest_path))
                 .transpose()?;
             anyhow::ensure!(
                 !manifest
                     .as_ref()
-                    .is_some_and(|manifest| is_version_1(&manifest.value.parameters)),
+                    .is_some_and(|manifest| is_version_1(&manifest.parameters)),
                 "{} is from release 0.1.0, and its sites would deliver no power; follow the changelog's steps, with `nexbridge fleet upgrade`",
                 manifest_path.display()
             );
             // A node may have been retired by a revision that has not been published.
             if let (Some(manifest), None) = (&manifest, find_supervisor(&directory)?) {
-                remove_retired_nodes(&directory, &manifest.value)?;
+                remove_retired_nodes(&directory, manifest)?;
             }
             let plan = HostPlan::load(&directory)?;
             if foreground {
@@ -103,7 +103,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             command.args(["fleet", "supervise"]).arg(&directory.root);
             start_supervisor(&directory, command)?;
             print_summary(&directory, &plan);
-            let gateways = manifest.map(|manifest| manifest.value.parameters.gateways);
+            let gateways = manifest.map(|manifest| manifest.parameters.gateways);
             wait_for_sites(
                 &plan,
                 gateways.unwrap_or_default(),

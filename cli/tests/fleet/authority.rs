@@ -54,6 +54,8 @@ fn manifest_that_contradicts_the_updates_signs_nothing() {
         fleet.get_path("restored/fleet.manifest"),
     )
     .unwrap();
+    assert_eq!(fleet.run("fleet operator list restored"), new_key);
+    assert_contains(&fleet.run("fleet check restored"), &["Revision:    3"]);
     fleet.run("fleet end-period --fleet restored --no-publish");
     assert_eq!(fleet.run("fleet operator list restored"), new_key);
 }

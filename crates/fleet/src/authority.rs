@@ -9,7 +9,7 @@ use nexbridge_types::manifest::RevisionRecord;
 use nexbridge_types::{FleetTime, Manifest, NodeId, SecretKey, Signed};
 use rayon::prelude::*;
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 /// Holds an exclusive lock on the authority key, so that no revision number is signed twice.
@@ -19,6 +19,42 @@ pub struct Authority {
     manifest: Manifest,
     log: UpdateLog,
     _lock: File,
+}
+
+/// Reads a fleet's manifest. That of a fleet directory includes its `updates`, which are ahead of the file after
+/// a restore or an interrupted change. Needs no key.
+pub fn read_current_manifest(path: &Path) -> Result<Manifest> {
+    let mut manifest = read_manifest(path)?.value;
+    let directory = FleetDirectory::new(path.parent().unwrap_or(path));
+    if directory.get_manifest_path() == path {
+        replay_updates(&directory, &mut manifest)?;
+    }
+    Ok(manifest)
+}
+
+fn get_log_path(directory: &FleetDirectory) -> PathBuf {
+    directory.root.join("updates")
+}
+
+/// Applies the stored updates that `manifest` lacks, and checks that it results from the others.
+fn replay_updates(directory: &FleetDirectory, manifest: &mut Manifest) -> Result<UpdateLog> {
+    let file_revision = manifest.parameters.revision;
+    let log_path = get_log_path(directory);
+    let mut log = UpdateLog::new(log_path.clone(), manifest.parameters.authority_key);
+    while let Some(update) = log.replay_next()? {
+        let revision = update.parameters.revision;
+        if revision > file_revision {
+            update.apply_to_manifest(manifest);
+        }
+        ensure!(
+            revision > file_revision || is_in_history(&update, manifest),
+            "{} does not result from revision {revision} in {}; replace it with an older copy, such \
+             as that of the backup or of `fleet init`, and the updates will bring it up to date",
+            directory.get_manifest_path().display(),
+            log_path.display()
+        );
+    }
+    Ok(log)
 }
 
 impl Authority {
@@ -36,26 +72,12 @@ impl Authority {
             key_path.display()
         );
         let file_revision = manifest.parameters.revision;
-        let log_path = directory.root.join("updates");
-        let mut log = UpdateLog::new(log_path.clone(), authority_key);
-        while let Some(update) = log.replay_next()? {
-            let revision = update.parameters.revision;
-            if revision > file_revision {
-                update.apply_to_manifest(&mut manifest);
-            }
-            ensure!(
-                revision > file_revision || is_in_history(&update, &manifest),
-                "{} does not result from revision {revision} in {}; replace it with an older copy, such \
-                 as that of the backup or of `fleet init`, and the updates will bring it up to date",
-                directory.get_manifest_path().display(),
-                log_path.display()
-            );
-        }
+        let log = replay_updates(directory, &mut manifest)?;
         ensure!(
             log.revision >= file_revision,
             "the manifest has revision {file_revision}, but {} ends at revision {}; copy the missing \
              files from `manifest-updates` in any node's data directory",
-            log_path.display(),
+            get_log_path(directory).display(),
             log.revision
         );
         let authority = Self {

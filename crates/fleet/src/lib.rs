@@ -21,6 +21,7 @@ pub mod validate;
 pub mod version_1;
 mod version_2;
 
+pub use authority::read_current_manifest;
 pub use build::{DEFAULT_GATEWAY_COUNT, FleetSettings, build_manifest};
 pub use directory::FleetDirectory;
 pub use files::{

@@ -3,7 +3,7 @@
 use super::arguments::SelectionArguments;
 use anyhow::{Result, ensure};
 use clap::Args;
-use nexbridge_fleet::files::{read_manifest, read_node_manifest};
+use nexbridge_fleet::{read_current_manifest, read_node_manifest};
 use nexbridge_ledger::export::{ExportedRecords, Format, read_records};
 use nexbridge_ledger::migration::find_migration_problem;
 use nexbridge_ledger::verify::Audit;
@@ -36,7 +36,7 @@ pub struct KeysArguments {
 fn read_keys(path: &Path) -> Result<FleetKeys> {
     Ok(match read_node_manifest(path) {
         Ok(node) => FleetKeys::from_node_manifest(&node.value),
-        Err(_) => FleetKeys::from_manifest(&read_manifest(path)?.value),
+        Err(_) => FleetKeys::from_manifest(&read_current_manifest(path)?),
     })
 }
 

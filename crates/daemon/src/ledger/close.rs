@@ -4,7 +4,7 @@ use super::arguments::FormatName;
 use crate::gateway::ConnectionArguments;
 use anyhow::{Context, Result, ensure};
 use nexbridge_fleet::FleetDirectory;
-use nexbridge_fleet::files::{read_manifest, read_secret_key};
+use nexbridge_fleet::{read_current_manifest, read_secret_key};
 use nexbridge_ledger::close::{
     CloseOptions, Closing, Evidence, Invoice, close_month, list_unproven_joiners,
     read_previous_amounts,
@@ -195,7 +195,7 @@ impl Arguments {
 /// Returns the number of problems.
 pub fn write_close(arguments: &Arguments, mut output: impl Write) -> Result<usize> {
     let default_path = FleetDirectory::new(&arguments.connection.fleet).get_manifest_path();
-    let manifest = read_manifest(arguments.manifest.as_ref().unwrap_or(&default_path))?.value;
+    let manifest = read_current_manifest(arguments.manifest.as_ref().unwrap_or(&default_path))?;
     let keys = FleetKeys::from_manifest(&manifest);
     let previous_amounts = arguments.previous.as_deref().map(read_previous_amounts);
     let previous_amounts = previous_amounts.transpose()?.unwrap_or_default();
