@@ -84,6 +84,9 @@ pub struct RoundReport {
     pub fleet_time: Option<FleetTime>,
     /// Whether `fleet_time` rests on a few clocks, so that it may still be corrected by any amount.
     pub is_time_provisional: bool,
+    /// At a gateway whose time is provisional, the latest time that most of the entry sites' own clocks have
+    /// reached. `None` if all of those were reset.
+    pub site_clock_time: Option<FleetTime>,
     /// Time since the epoch started, which is the age of the totals.
     pub age: Duration,
     /// The age at which results usually arrive on this mesh.

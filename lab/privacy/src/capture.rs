@@ -70,6 +70,7 @@ fn describe_frame(frame: &Frame) -> Value {
         Frame::Mean(frame) => describe_mix_frame("mean", frame),
         Frame::Diffusion(frame) => describe_mix_frame("diffusion", frame),
         Frame::TimeHint(hint) => json!({ "type": "time_hint", "fleet_time_ms": hint.time.0 }),
+        Frame::SiteClock(time) => json!({ "type": "site_clock", "fleet_time_ms": time.0 }),
         Frame::SetpointAcknowledgement(id) => {
             json!({ "type": "setpoint_acknowledgement", "sequence": id.sequence })
         }

@@ -113,13 +113,6 @@ fn restarted_sites_with_field_inverters_count_their_energy_once() {
     );
 }
 
-/// After a blackout of all nodes, only 3 of the 6 sites restart.
-#[test]
-#[should_panic(expected = "saved_in_time")]
-fn half_of_the_sites_save_in_time_after_a_blackout() {
-    assert_rule_holds_in_campaign(Campaign::Settlement, &[1_263], "saved_in_time");
-}
-
 #[test]
 #[should_panic(expected = "balance_time")]
 fn fleet_balances_in_time_after_faults() {

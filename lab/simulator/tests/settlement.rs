@@ -162,6 +162,18 @@ fn simulate_seeds(scenario: &Scenario) -> impl Iterator<Item = Report> {
     })
 }
 
+/// After a blackout of all nodes, at most half of the sites restart.
+#[test]
+fn half_of_the_sites_save_in_time_after_a_blackout() {
+    for seed in [1_263, 5_200_049, 5_201_717] {
+        let summary = run_campaign(Campaign::Settlement, seed..=seed, |_, failures| {
+            assert!(failures.is_empty(), "seed {seed}: {failures:?}");
+            Ok(())
+        });
+        assert_eq!(summary.unwrap().seed_count, 1);
+    }
+}
+
 /// A known issue: the exchanges of a clearing mix large positions too unevenly.
 #[test]
 #[should_panic(expected = "max_pool_record_wh is")]

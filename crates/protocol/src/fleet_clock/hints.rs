@@ -16,7 +16,7 @@ const DISPUTED_VOTE_DURATION: Duration = Duration::from_secs(30);
 /// Clocks this close agree. It covers the delay of a slow link.
 const AGREEMENT_MS: u64 = 250;
 /// A neighbor repeats its hint with every datagram, so at least once per epoch.
-const HINT_LIFETIME: Duration = Duration::from_secs(5);
+pub(super) const HINT_LIFETIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TimeSource {

@@ -9,6 +9,7 @@
 mod dispute;
 mod hints;
 mod saved;
+mod site_clocks;
 
 pub use hints::{TimeHint, TimeSource};
 pub use saved::{ClockReading, SavedClock};
@@ -17,6 +18,7 @@ use dispute::Dispute;
 use hints::{Hints, VOTE_DURATION};
 use nexbridge_dispatch::LeaseTiming;
 use nexbridge_types::{FleetTime, Instant, NodeId};
+use site_clocks::SiteClocks;
 use std::time::Duration;
 
 /// A gateway that is the initiator corrects fleet time toward its wall clock by at most 1 part in this.
@@ -65,6 +67,7 @@ pub struct FleetClock {
     reading: Option<(Instant, ClockReading)>,
     saved: Option<SavedClock>,
     hints: Hints,
+    site_clocks: SiteClocks,
 }
 
 impl FleetClock {
@@ -129,10 +132,8 @@ impl FleetClock {
     /// Returns the time by which a site books its energy. What it has booked to a future interval stays
     /// there, so its own clocks overrule the provisional `time`.
     fn check_provisional_time(&self, now: Instant, time: FleetTime) -> Option<FleetTime> {
-        let (read_at, reading) = self.reading?;
-        let established = self.saved.and_then(|saved| saved.get_established());
-        if let Some(carried) = established.and_then(|saved| saved.continue_time(&reading)) {
-            return Some(apply_offset(now, compute_offset_us(read_at, carried)));
+        if let Some(carried) = self.continue_established_time(now) {
+            return Some(carried);
         }
         let own = self.estimate_time(now)?;
         if own.source == TimeSource::Saved || time.0 <= own.time.0 + MIN_STEP_MS {
@@ -141,6 +142,36 @@ impl FleetClock {
         // The wall clock may be the wrong one, which an established time soon shows.
         let since = self.provisional_since.unwrap_or(now);
         (now - since >= PROVISIONAL_SAVE_DELAY).then_some(own.time)
+    }
+
+    /// Returns the last established time that this node has saved, if its boot clock carries it.
+    fn continue_established_time(&self, now: Instant) -> Option<FleetTime> {
+        let (read_at, reading) = self.reading?;
+        let carried = self.saved?.get_established()?.continue_time(&reading)?;
+        Some(apply_offset(now, compute_offset_us(read_at, carried)))
+    }
+
+    /// Returns what this node tells a gateway while the vote is open: a time on which no provisional one
+    /// has had any effect. A gateway passes on that of its sites.
+    pub fn build_site_clock_time(&self, now: Instant) -> Option<FleetTime> {
+        if !self.is_site {
+            return self.site_clocks.find_majority_time(now, false);
+        }
+        let wall_estimate = (self.estimate_time(now)).filter(|own| own.source != TimeSource::Saved);
+        (self.get_time(now).filter(|_| !self.is_provisional))
+            .or(self.continue_established_time(now))
+            .or(wall_estimate.map(|own| own.time))
+    }
+
+    pub fn handle_site_clock_time(&mut self, now: Instant, peer: NodeId, time: FleetTime) {
+        if !self.is_site {
+            self.site_clocks.insert_time(now, peer, time);
+        }
+    }
+
+    /// See [`nexbridge_types::RoundReport::site_clock_time`].
+    pub fn find_site_clock_time(&self, now: Instant) -> Option<FleetTime> {
+        (self.site_clocks.find_majority_time(now, true)).filter(|_| self.is_provisional)
     }
 
     /// Takes the clock that an earlier process saved, before the first reading.

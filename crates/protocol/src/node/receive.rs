@@ -171,6 +171,7 @@ impl Node {
                 });
             }
             Frame::TimeHint(hint) => self.rounds.clock.handle_hint(now, peer, hint),
+            Frame::SiteClock(time) => self.rounds.clock.handle_site_clock_time(now, peer, time),
             Frame::Message { channel, payload } => {
                 let event = ServiceEvent::Message {
                     peer,

@@ -79,6 +79,11 @@ impl Node {
             && let Some(hint) = self.rounds.build_time_hint(now)
         {
             Frame::TimeHint(hint).encode(&mut output);
+            if neighbor.link.peer.id.is_gateway()
+                && let Some(time) = self.rounds.clock.build_site_clock_time(now)
+            {
+                Frame::SiteClock(time).encode(&mut output);
+            }
         }
         if !output.is_empty() && self.command.flood.needs_setpoint() {
             Frame::SetpointRequest.encode(&mut output);

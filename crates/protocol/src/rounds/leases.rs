@@ -224,6 +224,7 @@ impl Rounds {
         let report = RoundReport {
             fleet_time: self.clock.report_time(context.now),
             is_time_provisional: !self.clock.is_established(),
+            site_clock_time: self.clock.find_site_clock_time(context.now),
             age: context.now - epoch.started_at,
             usual_age: epoch.announcement.statement.get_duration() + lease.timing.period,
             initiator: Some(initiator),

@@ -10,7 +10,7 @@ use crate::TimeHint;
 use bytes::{Buf, BufMut};
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 use nexbridge_types::signed::Signature;
-use nexbridge_types::{Channel, Setpoint, Signed};
+use nexbridge_types::{Channel, FleetTime, Setpoint, Signed};
 use serde::{Deserialize, Serialize};
 
 const EPOCH_TAG: u8 = 0x00;
@@ -23,6 +23,7 @@ const SEGMENT_TAG: u8 = 0x07;
 const STREAM_ACKNOWLEDGEMENT_TAG: u8 = 0x08;
 const SETPOINT_REQUEST_TAG: u8 = 0x09;
 const TIME_HINT_TAG: u8 = 0x10;
+const SITE_CLOCK_TAG: u8 = 0x11;
 const MEAN_TAG: u8 = 0x20;
 const DIFFUSION_TAG: u8 = 0x21;
 
@@ -84,6 +85,8 @@ pub enum Frame<'a> {
     StreamAcknowledgement(StreamAcknowledgement),
     /// Only a gateway sets its clock by it.
     TimeHint(TimeHint),
+    /// For a gateway: the time by the sending site's own clocks, or by those of the sending gateway's sites.
+    SiteClock(FleetTime),
     Mean(MeanFrame),
     Diffusion(DiffusionFrame),
 }
@@ -125,6 +128,7 @@ impl<'a> Frame<'a> {
             Self::Mean(frame) => frame.encode(MEAN_TAG, output),
             Self::Diffusion(frame) => frame.encode(DIFFUSION_TAG, output),
             Self::TimeHint(hint) => encode_tagged(TIME_HINT_TAG, hint, output),
+            Self::SiteClock(time) => encode_tagged(SITE_CLOCK_TAG, time, output),
             Self::Segment(segment) => encode_tagged(SEGMENT_TAG, segment, output),
             Self::StreamAcknowledgement(acknowledgement) => {
                 encode_tagged(STREAM_ACKNOWLEDGEMENT_TAG, acknowledgement, output)
@@ -176,6 +180,7 @@ impl<'a> Frame<'a> {
             MEAN_TAG => MeanFrame::decode(input).map(Self::Mean),
             DIFFUSION_TAG => DiffusionFrame::decode(input).map(Self::Diffusion),
             SEGMENT_TAG => decode_value(input).map(Self::Segment),
+            SITE_CLOCK_TAG => Ok(Self::SiteClock(decode_value(input)?)),
             TIME_HINT_TAG => decode_value(input).map(Self::TimeHint),
             STREAM_ACKNOWLEDGEMENT_TAG => decode_value(input).map(Self::StreamAcknowledgement),
             _ => Err(DatagramError::Malformed),

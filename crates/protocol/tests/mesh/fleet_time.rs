@@ -262,6 +262,37 @@ fn site_books_no_energy_by_a_provisional_time_that_its_own_clocks_contradict() {
     }
 }
 
+#[test]
+fn every_gateway_learns_what_most_site_clocks_show_whatever_its_provisional_time() {
+    for (site_offsets_ms, expected_error_ms) in [
+        ([0, 0], Some(0)),
+        ([0, DAY_MS], Some(0)),
+        ([-DAY_MS, 0], Some(0)),
+        ([-DAY_MS, -DAY_MS], None),
+    ] {
+        // The last gateway reaches only the first one.
+        let mut manifest = build_ring_manifest(8, 3);
+        let [first_id, last_id] = [0, 2].map(NodeId::from_gateway_index);
+        (manifest.links).extend([(NodeId(1), first_id), (first_id, last_id)]);
+        let mut network = Network::start(manifest);
+        network.partition(&[0, 1, 8, 9, 10]);
+        set_wall_offsets(&mut network, 8..11, DAY_MS);
+        for (machine, offset_ms) in network.machines.iter_mut().zip(site_offsets_ms) {
+            machine.wall_offset_ms = offset_ms;
+        }
+        reboot_hosts(&mut network, [0, 1, 8, 9, 10]);
+        network.run_for(45.0);
+        for index in [8, 10] {
+            let round = network.hosts[index].observer.round.unwrap();
+            let lead_ms = (round.site_clock_time)
+                .map(|time| round.fleet_time.unwrap().0 as i64 - time.0 as i64);
+            let error_ms = lead_ms.map(|lead_ms| get_error_ms(&network, index).unwrap() - lead_ms);
+            assert!(round.is_time_provisional);
+            assert_eq!(error_ms.map(|error_ms| error_ms / 100), expected_error_ms);
+        }
+    }
+}
+
 /// A known issue: neither of the site's clocks can contradict the gateway's.
 #[test]
 #[should_panic(expected = "the booking time is ahead")]

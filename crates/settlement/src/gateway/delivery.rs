@@ -1,7 +1,8 @@
 //! The fleet time, and this gateway's estimate of what the fleet has delivered in each interval.
 
+use super::book::Book;
 use crate::{Interval, Schedule};
-use nexbridge_types::{FleetTime, Instant, Power, RoundReport};
+use nexbridge_types::{FleetTime, GatewaySet, Instant, Manifest, Power, RoundReport};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -34,7 +35,11 @@ pub(super) struct Delivery {
     integrals: BTreeMap<Interval, Integral>,
     pub reachable_site_count: u32,
     /// See [`RoundReport::is_time_provisional`].
-    pub is_time_provisional: bool,
+    is_time_provisional: bool,
+    /// How far [`RoundReport::site_clock_time`] is behind the fleet time.
+    site_clock_lag_ms: Option<u64>,
+    /// The gateways that share the fleet time.
+    gateways: GatewaySet,
 }
 
 impl Delivery {
@@ -50,12 +55,44 @@ impl Delivery {
             integrals: BTreeMap::new(),
             reachable_site_count: 0,
             is_time_provisional: false,
+            site_clock_lag_ms: None,
+            gateways: GatewaySet::default(),
         }
     }
 
-    pub fn get_fleet_time(&self, now: Instant) -> Option<FleetTime> {
+    fn get_fleet_time(&self, now: Instant) -> Option<FleetTime> {
         self.clock
             .map(|(instant, time)| FleetTime(time.0 + (now - instant).as_millis() as u64))
+    }
+
+    /// Returns how far the time by which intervals end is behind the fleet time, or `None` while none may end.
+    /// A header is final, so a provisional time counts only as far as the sites' clocks confirm it.
+    fn find_confirmation_lag_ms(&self, book: &Book, manifest: &Manifest) -> Option<u64> {
+        if !self.is_time_provisional {
+            return Some(0);
+        }
+        // If most sites have never run, a wait for their clocks may never end.
+        (self.site_clock_lag_ms)
+            .or((!book.has_had_most_sites(manifest)).then_some(0))
+            .filter(|_| self.gateways.is_majority_of(manifest.parameters.gateways))
+    }
+
+    /// Returns the first interval that is not known to have ended.
+    pub fn find_running_interval(
+        &self,
+        now: Instant,
+        book: &Book,
+        manifest: &Manifest,
+    ) -> Option<Interval> {
+        let lag_ms = self.find_confirmation_lag_ms(book, manifest)?;
+        let time = FleetTime(self.get_fleet_time(now)?.0.saturating_sub(lag_ms));
+        Some(self.schedule.get_interval(time))
+    }
+
+    /// Whether the sites' clocks delay the headers by more than their usual error.
+    pub fn is_time_unconfirmed(&self, book: &Book, manifest: &Manifest) -> bool {
+        (self.find_confirmation_lag_ms(book, manifest))
+            .is_none_or(|lag_ms| lag_ms > SAMPLE_MARGIN_MS)
     }
 
     /// Returns when the fleet time reaches `time`.
@@ -74,6 +111,9 @@ impl Delivery {
             *self = Self::new(self.schedule);
         }
         self.is_time_provisional = report.is_time_provisional;
+        self.site_clock_lag_ms =
+            (report.site_clock_time).map(|other| time.0.saturating_sub(other.0));
+        self.gateways = report.gateways;
         let previous_clock = self.clock.replace((now, time));
         if self.commanded_power != report.commanded_power {
             self.commanded_power = report.commanded_power;

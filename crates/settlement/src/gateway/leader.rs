@@ -170,9 +170,7 @@ impl Leader {
                 return Ok(Some(Command::Publication(list)));
             }
         }
-        let current_interval = delivery
-            .get_fleet_time(now)
-            .map(|time| Schedule::new(parameters).get_interval(time));
+        let current_interval = delivery.find_running_interval(now, view.book, view.manifest);
         if progress.is_restoring {
             if !has_site_majority || !view.awaited_sites.is_empty() {
                 self.restoration_deadline = now + RESTORATION_TIMEOUT;
@@ -205,9 +203,7 @@ impl Leader {
                 weight_revision,
             }));
         };
-        let awaits_time =
-            delivery.is_time_provisional && view.book.has_had_most_sites(view.manifest);
-        if current_interval > Some(cursor.interval) && !awaits_time {
+        if current_interval > Some(cursor.interval) {
             return Ok(Some(Command::Header(build_header(view, cursor, delivery)?)));
         }
         if let Some(command) = view.attendance.build_command(now, &view.book.exclusions) {

@@ -38,6 +38,8 @@ pub struct Fleet {
     pub datagram_loss_rate: f64,
     /// If set, the gateways have a provisional time that is this far ahead.
     pub provisional_lead_s: Option<u64>,
+    /// Whether the sites' clocks show the true time. Otherwise they were reset.
+    pub has_site_clocks: bool,
     /// Each with its sender and receiver.
     messages: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// Everything that any site has ever seen acknowledged.
@@ -109,6 +111,7 @@ impl Fleet {
             unlinked_gateways: BTreeSet::new(),
             datagram_loss_rate: 0.0,
             provisional_lead_s: None,
+            has_site_clocks: false,
             messages: Vec::new(),
             saved: BTreeMap::new(),
         };
@@ -291,6 +294,8 @@ impl Fleet {
                         now.0 / 1000 + self.provisional_lead_s.unwrap_or(0) * 1000,
                     )),
                     is_time_provisional: self.provisional_lead_s.is_some(),
+                    site_clock_time: self.has_site_clocks.then_some(FleetTime(now.0 / 1000)),
+                    gateways: self.manifest.parameters.gateways,
                     metered_power: Power(-2_160_000),
                     site_count: SITE_COUNT,
                     ..RoundReport::default()

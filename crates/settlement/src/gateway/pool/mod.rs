@@ -52,7 +52,7 @@ pub struct PoolStatus {
     /// A site holds a certified header or acknowledgement that the log lacks. It stands still until `fleet rebuild-log`.
     pub has_lost_data: bool,
     pub is_restoring: bool,
-    /// Whether headers wait until most sites have confirmed the fleet time.
+    /// Whether headers wait for the sites' clocks to confirm the fleet time.
     pub awaits_time: bool,
     /// The sites for which the restoration waits, or after it a neighbor's receipt.
     pub awaited_sites: Vec<NodeId>,
@@ -235,8 +235,9 @@ impl<S: Store> Pool<S> {
                 .all(|voters| is_quorum(responsive_gateways, *voters, retired)),
             log: self.replica.get_state(now),
             has_lost_data: self.has_lost_data(),
-            awaits_time: self.delivery.is_time_provisional
-                && self.book.has_had_most_sites(&self.manifest),
+            awaits_time: self
+                .delivery
+                .is_time_unconfirmed(&self.book, &self.manifest),
             is_restoring: self.book.progress.is_restoring,
             next_interval: self.book.progress.cursor.map(|cursor| cursor.interval),
             is_current: self.is_recently_current(now),
