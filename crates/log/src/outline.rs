@@ -110,8 +110,12 @@ impl Outline {
         }
     }
 
+    pub fn find_position(&self, index: u64) -> Option<Position> {
+        (index <= self.last_index).then(|| self.get_position(index))
+    }
+
     pub fn contains(&self, position: Position) -> bool {
-        position.index <= self.last_index && self.get_position(position.index) == position
+        self.find_position(position.index) == Some(position)
     }
 
     /// Whether the entry at `index` exists and is a command.

@@ -166,6 +166,20 @@ impl Context {
         Ok(())
     }
 
+    /// See [`crate::Replica::verify_entry`].
+    pub fn verify_entry(&mut self, index: u64, storage: &impl Storage) -> io::Result<usize> {
+        if !self.state.outline.is_command(index) {
+            return Ok(0);
+        }
+        match catch_damage(storage.read_command(index))? {
+            Ok(command) => return Ok(command.len()),
+            // Damage that no gateway can repair must leave room for the commands that a read needs.
+            Err(_) if self.repair.damaged.len() >= MAX_DAMAGED_COUNT / 2 => {}
+            Err(damage) => self.repair.insert_damage(damage),
+        }
+        Ok(0)
+    }
+
     /// Returns the length of the command at `index`, 0 if there is none, and `None` if it is damaged.
     fn measure_entry(&self, index: u64, storage: &impl Storage) -> io::Result<Option<usize>> {
         if !self.state.outline.is_command(index) {

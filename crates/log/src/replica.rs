@@ -190,6 +190,11 @@ impl Replica {
         Ok((result.map_err(|damage| self.context.repair.insert_damage(damage))).ok())
     }
 
+    /// Reads the entry at `index`, and fetches it from another gateway if it is damaged. Returns the length read.
+    pub fn verify_entry(&mut self, index: u64, storage: &impl Storage) -> io::Result<usize> {
+        self.context.verify_entry(index, storage)
+    }
+
     /// Yields the known commands that wait for their repair.
     pub fn iterate_damaged_indexes(&self) -> impl Iterator<Item = u64> {
         self.context.repair.iterate_damaged_indexes()

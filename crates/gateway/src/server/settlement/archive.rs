@@ -2,12 +2,15 @@
 //! file never changes, so a backup copies it once, and it can be on a slower disk.
 //!
 //! Commands that replace damaged ones go to a supplement, so a repair cannot harm what is intact.
+//!
+//! Each file names the position of its newest command. A log that contains that position has all of the
+//! file's commands, and any other, such as a rebuilt one, ignores the file.
 
-use super::checksum::verify_command;
-use super::disk::convert_error;
-use nexbridge_log::DamagedCommand;
+use super::checksum::{append_checksum, verify_command};
+use super::disk::{convert_error, read_durable_state};
+use nexbridge_log::{DamagedCommand, Outline};
 use nexbridge_node::read_wall_clock;
-use nexbridge_settlement::Period;
+use nexbridge_settlement::{Period, decode, encode};
 use rusqlite::{Connection, OpenFlags, OptionalExtension};
 use std::cell::{Cell, RefCell};
 use std::fs::{self, File};
@@ -56,25 +59,55 @@ impl Archive {
     }
 
     /// Returns `None` if no file of `period` has the intact command.
-    fn find_archived_command(&self, period: Period, index: u64) -> Option<Vec<u8>> {
+    fn find_archived_command(
+        &self,
+        main: &Connection,
+        period: Period,
+        index: u64,
+    ) -> io::Result<Option<Vec<u8>>> {
         let search = |files: &[Connection]| files.iter().find_map(|file| find_command(file, index));
         let mut readers = self.readers.borrow_mut();
         if let Some((open_period, files)) = &*readers
             && *open_period == period
             && let Some(command) = search(files)
         {
-            return Some(command);
+            return Ok(Some(command));
         }
-        let files = std::iter::once(self.get_path(period, 0))
+        let files = self.open_files(period, read_durable_state(main)?.get_outline());
+        Ok(search(&readers.insert((period, files)).1))
+    }
+
+    fn open_files(&self, period: Period, outline: &Outline) -> Vec<Connection> {
+        std::iter::once(self.get_path(period, 0))
             .chain(self.list_supplements(period))
-            .flat_map(|path| Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY));
-        search(&readers.insert((period, files.collect())).1)
+            .flat_map(|path| Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY))
+            .filter(|file| !is_from_another_log(file, outline))
+            .collect()
+    }
+
+    pub fn evict_cached_pages(&self) {
+        self.readers.take();
+        let entries = fs::read_dir(&self.directory)
+            .into_iter()
+            .flatten()
+            .flatten();
+        for file in entries.flat_map(|entry| File::open(entry.path())) {
+            evict_file_pages(&file);
+        }
+    }
+
+    /// Whether `main` has moved commands to a directory that is now an empty mount point or a dangling link.
+    pub fn is_unmounted(&self, main: &Connection) -> io::Result<bool> {
+        let is_dangling = self.directory.is_symlink() && !self.directory.exists();
+        Ok(find_period(main, 1)?.is_some() && (is_dangling || self.may_be_unmounted()))
     }
 
     /// Fails if the archive has another command at `index`, and so belongs to a log that was replaced.
     pub fn check_command(&self, main: &Connection, index: u64, command: &[u8]) -> io::Result<()> {
-        let archived = find_period(main, index.cast_signed())?
-            .and_then(|(period, _)| self.find_archived_command(period, index));
+        let Some((period, _)) = find_period(main, index.cast_signed())? else {
+            return Ok(());
+        };
+        let archived = self.find_archived_command(main, period, index)?;
         if archived.is_some_and(|archived| archived != command) {
             let message =
                 format!("the other gateways' log has another entry {index} than the archive");
@@ -87,7 +120,7 @@ impl Archive {
     pub fn read_command(&self, main: &Connection, index: u64) -> io::Result<Vec<u8>> {
         let mut file_indexes = index..index + 1;
         if let Some((period, indexes)) = find_period(main, index.cast_signed())? {
-            if let Some(command) = self.find_archived_command(period, index) {
+            if let Some(command) = self.find_archived_command(main, period, index)? {
                 return Ok(command);
             }
             if self.last_damaged_period.replace(Some(period)) != Some(period) {
@@ -144,7 +177,8 @@ impl Archive {
                 "its earlier files are missing; mount their disk, or remove the directory";
             return Ok(Err(io::Error::other(message)));
         }
-        if let Err(error) = self.store_batch(period, batch) {
+        let state = read_durable_state(main)?;
+        if let Err(error) = self.store_batch(period, batch, state.get_outline()) {
             return Ok(Err(error));
         }
         // After a crash here, the same commands are copied again.
@@ -217,12 +251,18 @@ impl Archive {
     }
 
     /// Makes the commands of `batch` durable in the files of `period`.
-    fn store_batch(&mut self, period: Period, mut batch: Vec<CommandRow>) -> io::Result<()> {
+    fn store_batch(
+        &mut self,
+        period: Period,
+        mut batch: Vec<CommandRow>,
+        outline: &Outline,
+    ) -> io::Result<()> {
         fs::create_dir_all(&self.directory)?;
         // An open file may have been deleted.
         self.readers.take();
+        let files = self.open_files(period, outline);
         let is_stored = |(index, _): &CommandRow| {
-            (self.find_archived_command(period, index.cast_unsigned())).is_some()
+            (files.iter()).any(|file| find_command(file, index.cast_unsigned()).is_some())
         };
         let stored_count = batch.iter().take_while(|row| is_stored(row)).count();
         batch.drain(..stored_count);
@@ -230,7 +270,7 @@ impl Archive {
         while !batch.is_empty() {
             let path = self.get_path(period, file_index);
             let is_new = !path.exists();
-            match write_batch(&path, &batch, file_index == 0).map_err(convert_error) {
+            match write_batch(&path, &batch, outline, file_index == 0).map_err(convert_error) {
                 Ok(true) => break,
                 Err(error) if is_new || error.kind() != io::ErrorKind::InvalidData => {
                     return Err(error);
@@ -269,13 +309,23 @@ fn read_batch(main: &Connection, end_index: i64) -> rusqlite::Result<Vec<Command
     Ok(batch)
 }
 
-/// Returns `false`, and changes nothing, if the file `is_append_only` and does not end before `batch`.
-fn write_batch(path: &Path, batch: &[CommandRow], is_append_only: bool) -> rusqlite::Result<bool> {
+/// Returns `false`, and changes nothing, if the file is from another log, or if it `is_append_only` and does
+/// not end before `batch`.
+fn write_batch(
+    path: &Path,
+    batch: &[CommandRow],
+    outline: &Outline,
+    is_append_only: bool,
+) -> rusqlite::Result<bool> {
     let file = Connection::open(path)?;
+    if is_from_another_log(&file, outline) {
+        return Ok(false);
+    }
     file.execute_batch(
         "PRAGMA synchronous = EXTRA;
         BEGIN;
-        CREATE TABLE IF NOT EXISTS commands (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);",
+        CREATE TABLE IF NOT EXISTS commands (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);
+        CREATE TABLE IF NOT EXISTS newest_position (id INTEGER PRIMARY KEY, content BLOB NOT NULL);",
     )?;
     let last_index: Option<i64> =
         file.query_row("SELECT max(log_index) FROM commands", [], |row| row.get(0))?;
@@ -286,8 +336,30 @@ fn write_batch(path: &Path, batch: &[CommandRow], is_append_only: bool) -> rusql
     for (index, content) in batch {
         insert.execute((index, content))?;
     }
+    let newest_index = last_index.max(batch.last().map(|(index, _)| *index));
+    if let Some(position) =
+        newest_index.and_then(|index| outline.find_position(index.cast_unsigned()))
+    {
+        let content = append_checksum(0, &encode(&position));
+        file.execute(
+            "INSERT OR REPLACE INTO newest_position VALUES (0, ?1)",
+            [content],
+        )?;
+    }
     file.execute_batch("COMMIT")?;
     Ok(true)
+}
+
+/// Returns `false` if `file` has no intact position. Release 0.2.0 has written none.
+fn is_from_another_log(file: &Connection, outline: &Outline) -> bool {
+    let content = file.query_row("SELECT content FROM newest_position", [], |row| row.get(0));
+    let position = (content.ok()).and_then(|content| decode(&verify_command(0, content).ok()?));
+    position.is_some_and(|position| !outline.contains(position))
+}
+
+/// Drops the kernel's clean copies of the pages of `file`, if its file system supports that.
+pub(super) fn evict_file_pages(file: &File) {
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
 }
 
 /// Returns `None` if the command is absent or damaged.

@@ -4,9 +4,9 @@ mod salvage;
 
 pub(super) use salvage::salvage_log;
 
-use super::archive::Archive;
-use super::checksum::{append_checksum, verify_command};
-use super::rows::{delete_rows, prepare_table, read_values, write_value};
+use super::archive::{Archive, evict_file_pages};
+use super::checksum::{append_checksum, build_corruption_error, verify_command};
+use super::rows::{delete_rows, prepare_table, read_values, verify_row, write_value};
 use super::state_witness::{StateWitness, derive_witness_key};
 use nexbridge_log::{DurableState, Storage};
 use nexbridge_settlement::gateway::Store;
@@ -60,8 +60,17 @@ pub(super) fn convert_error(error: rusqlite::Error) -> io::Error {
     io::Error::other(error)
 }
 
+pub(super) fn read_durable_state(connection: &Connection) -> io::Result<DurableState> {
+    let bytes = read_values(connection, STATE_KEY..&[0], 1)?.pop();
+    (bytes.filter(|bytes| !bytes.is_empty()))
+        .map_or(Some(DurableState::default()), |bytes| decode(&bytes))
+        .ok_or_else(|| build_corruption_error("the log's state"))
+}
+
 pub(super) struct DiskStore {
     connection: Connection,
+    /// The same file. It must be closed after `connection`, whose lock would end with it.
+    database_file: File,
     archive: Archive,
     witness: Option<StateWitness>,
     is_current: bool,
@@ -72,6 +81,7 @@ pub(super) struct DiskStore {
 impl DiskStore {
     pub fn open(directory: &Path) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
+        salvage::install_salvaged_database(directory)?;
         let mut connection =
             Connection::open(directory.join(DATABASE_NAME)).map_err(convert_error)?;
         connection.execute_batch(SCHEMA).map_err(convert_error)?;
@@ -79,6 +89,7 @@ impl DiskStore {
         File::open(nexbridge_fleet::files::get_parent_directory(directory))?.sync_all()?;
         Ok(Self {
             connection,
+            database_file: File::open(directory.join(DATABASE_NAME))?,
             archive: Archive::new(directory.join("archive")),
             witness: None,
             is_current: false,
@@ -129,6 +140,23 @@ impl DiskStore {
             .move_commands(&self.connection, current_period, applied_index)
     }
 
+    /// See [`Archive::is_unmounted`].
+    pub fn is_archive_unmounted(&self) -> io::Result<bool> {
+        self.archive.is_unmounted(&self.connection)
+    }
+
+    /// See [`verify_row`].
+    pub fn verify_row(&self, key: &[u8]) -> io::Result<(usize, Vec<u8>)> {
+        verify_row(&self.connection, key)
+    }
+
+    /// Makes the next reads reach the disk. A cache would hide damage until the next restart.
+    pub fn evict_cached_pages(&self) -> io::Result<()> {
+        evict_file_pages(&self.database_file);
+        self.archive.evict_cached_pages();
+        (self.connection.execute_batch("PRAGMA shrink_memory")).map_err(convert_error)
+    }
+
     fn begin_transaction(&mut self) -> io::Result<&Connection> {
         if self.connection.is_autocommit() {
             self.connection
@@ -145,12 +173,7 @@ impl Storage for DiskStore {
     }
 
     fn read_state(&self) -> io::Result<DurableState> {
-        let state = self
-            .get(STATE_KEY)?
-            .filter(|bytes| !bytes.is_empty())
-            .map_or(Some(DurableState::default()), |bytes| decode(&bytes));
-        state
-            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "the log's state is corrupt"))
+        read_durable_state(&self.connection)
     }
 
     fn write_state(&mut self, state: &DurableState) -> io::Result<()> {

@@ -7,6 +7,7 @@ mod disk;
 mod load_test;
 pub(super) mod routes;
 mod rows;
+mod scrubber;
 mod service;
 mod site_queue;
 mod state_witness;

@@ -102,6 +102,12 @@ pub(super) fn read_values(
     Ok(values)
 }
 
+/// Checks the row of `key`, or its absence. Returns the length of what was read and the next key, which is empty at the end.
+pub(super) fn verify_row(connection: &Connection, key: &[u8]) -> io::Result<(usize, Vec<u8>)> {
+    let row = read_last_row(connection, &build_successor(key))?;
+    Ok((row.value.len(), row.next_key))
+}
+
 pub(super) fn write_value(connection: &Connection, key: &[u8], value: &[u8]) -> io::Result<()> {
     let mut previous = read_last_row(connection, &build_successor(key))?;
     let row = Row {

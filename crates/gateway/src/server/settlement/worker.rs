@@ -1,6 +1,7 @@
 //! The pool's thread. A failure of its disk stops settlement at this gateway, and nothing else.
 
 use super::disk::{DiskStore, salvage_log};
+use super::scrubber::Scrubber;
 use super::site_queue::SiteQueue;
 use super::state_witness::MEMORY_DIRECTORY;
 use super::step_latency::StepLatency;
@@ -189,6 +190,7 @@ impl Worker {
         let mut earliest_step_time = read_clock();
         let mut archive_retry_time = earliest_step_time;
         let mut latency = StepLatency::default();
+        let mut scrubber = Scrubber::default();
         loop {
             let timeout = if self.site_messages.is_empty() {
                 pool.poll_timeout() - read_clock()
@@ -248,9 +250,17 @@ impl Worker {
             if let Some(period) = status.period
                 && self.site_messages.is_empty()
                 && start_time >= archive_retry_time
-                && !self.archive_commands(pool.get_store_mut(), period, status.applied_index)?
+                && !self.archive_commands(
+                    pool.get_store_mut(),
+                    period,
+                    status.applied_index,
+                    scrubber.is_archive_unmounted,
+                )?
             {
                 archive_retry_time = start_time + RESTART_DELAY;
+            }
+            if status.is_current && self.site_messages.is_empty() {
+                scrubber.run_due_step(start_time, &mut pool)?;
             }
             pool.set_storage_latency(latency.record_step(start_time, read_clock()));
             // A job reads committed rows only.
@@ -284,6 +294,7 @@ impl Worker {
         store: &mut DiskStore,
         period: Period,
         applied_index: u64,
+        is_unmounted: bool,
     ) -> io::Result<bool> {
         store.set_has_peers(
             self.get_manifest()
@@ -293,10 +304,16 @@ impl Worker {
                 .count()
                 > 1,
         );
-        let message = (store.archive_commands(period, applied_index)?.err()).map(|error| {
-            let directory = self.directory.join("archive");
-            format!("cannot write in {}: {error}", directory.display())
-        });
+        let directory = self.directory.join("archive");
+        let message = match store.archive_commands(period, applied_index)? {
+            Err(error) => Some(format!("cannot write in {}: {error}", directory.display())),
+            Ok(()) => is_unmounted.then(|| {
+                format!(
+                    "{} has lost its files; mount their disk, or remove the directory to fetch them again",
+                    directory.display()
+                )
+            }),
+        };
         let mut archive_error = self.shared.lock_archive_error();
         if let Some(message) = message.as_ref().filter(|_| message != *archive_error) {
             log::error!("{message}");

@@ -303,6 +303,11 @@ impl<S: Store> Pool<S> {
         Ok(result.filter(|_| is_certified))
     }
 
+    /// See [`Replica::verify_entry`].
+    pub fn verify_log_entry(&mut self, index: u64) -> io::Result<usize> {
+        self.replica.verify_entry(index, &self.store)
+    }
+
     /// Does a bounded amount of work, commits the store, and releases the outputs that depend on it.
     pub fn run_step(&mut self, now: Instant) -> io::Result<()> {
         self.close_tunnels(now, false);

@@ -10,35 +10,65 @@ use nexbridge_settlement::{Period, decode};
 use rusqlite::Connection;
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Bounds the length of the write-ahead log.
 const COMMIT_ENTRY_COUNT: u64 = 256;
+/// The complete new database, until it has replaced the corrupt one and its write-ahead log.
+const SALVAGED_NAME: &str = "pool.salvaged.sqlite";
 
 /// Replaces the database in `directory` with one that has its intact commands, and keeps the old one as
-/// `corrupt_name`. An error replaces nothing. It is `InvalidData` if the log itself is lost.
+/// `corrupt_name`. An error loses nothing. It is `InvalidData` if the log itself is lost.
 pub(in crate::server::settlement) fn salvage_log(
     directory: &Path,
     corrupt_name: &str,
 ) -> io::Result<()> {
+    prepare_salvaged_database(directory, corrupt_name)?;
+    install_salvaged_database(directory)
+}
+
+/// Changes no file that a start reads, except for the last step.
+pub(super) fn prepare_salvaged_database(directory: &Path, corrupt_name: &str) -> io::Result<()> {
     let (path, new_directory) = (directory.join(DATABASE_NAME), directory.join("salvage"));
     if new_directory.exists() {
         fs::remove_dir_all(&new_directory)?;
     }
     let outcome = copy_log(&path, &new_directory).and_then(|()| {
         fs::hard_link(&path, directory.join(corrupt_name))?;
-        // SQLite would apply it to the new file.
-        let journal_path = directory.join(format!("{DATABASE_NAME}-wal"));
+        let journal_path = get_journal_path(directory);
         if journal_path.exists() {
-            fs::rename(journal_path, directory.join(format!("{corrupt_name}-wal")))?;
+            fs::hard_link(journal_path, directory.join(format!("{corrupt_name}-wal")))?;
         }
-        File::open(directory)?.sync_all()?;
-        fs::rename(new_directory.join(DATABASE_NAME), &path)?;
-        File::open(directory)?.sync_all()
+        fs::rename(
+            new_directory.join(DATABASE_NAME),
+            directory.join(SALVAGED_NAME),
+        )
     });
     // The next attempt removes whatever remains.
     let _ = fs::remove_dir_all(new_directory);
     outcome
+}
+
+/// Also completes a salvage that a crash has interrupted. Does nothing if there is none.
+pub(super) fn install_salvaged_database(directory: &Path) -> io::Result<()> {
+    let salvaged_path = directory.join(SALVAGED_NAME);
+    if !salvaged_path.exists() {
+        return Ok(());
+    }
+    let sync_directory = || File::open(directory)?.sync_all();
+    sync_directory()?;
+    // SQLite would apply it to the new file.
+    let journal_path = get_journal_path(directory);
+    if journal_path.exists() {
+        fs::remove_file(journal_path)?;
+        sync_directory()?;
+    }
+    fs::rename(salvaged_path, directory.join(DATABASE_NAME))?;
+    sync_directory()
+}
+
+fn get_journal_path(directory: &Path) -> PathBuf {
+    directory.join(format!("{DATABASE_NAME}-wal"))
 }
 
 fn read_state(source: &Connection) -> io::Result<DurableState> {

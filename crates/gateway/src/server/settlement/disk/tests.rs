@@ -1,3 +1,4 @@
+use super::super::scrubber::Scrubber;
 use super::*;
 use nexbridge_fleet::files::read_manifest;
 use nexbridge_log::DamagedCommand;
@@ -258,8 +259,7 @@ fn store_maps_no_shared_memory_file() {
     assert!(!directory.path().join("pool.sqlite-shm").exists());
 }
 
-#[test]
-fn store_of_release_0_2_0_opens_with_all_periods_receipts_and_prices() {
+fn extract_release_0_2_0_gateway() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     let archive = concat!(
         env!("CARGO_MANIFEST_DIR"),
@@ -270,20 +270,133 @@ fn store_of_release_0_2_0_opens_with_all_periods_receipts_and_prices() {
         .arg(directory.path())
         .status();
     assert!(status.unwrap().success());
+    directory
+}
+
+fn open_pool(directory: &Path) -> Pool<DiskStore> {
     let manifest = Arc::new(
-        read_manifest(&directory.path().join("fleet.manifest"))
+        read_manifest(&directory.join("fleet.manifest"))
             .unwrap()
             .value,
     );
+    let store = DiskStore::open(&directory.join("settlement")).unwrap();
+    let (id, secret) = (
+        NodeId::from_gateway_index(0),
+        nexbridge_fixtures::OPERATOR_SECRET,
+    );
+    Pool::new(Instant(0), manifest, id, &secret, [0; 32], store).unwrap()
+}
+
+/// Runs the scrubber for two passes, and returns the damaged entry that it has found.
+fn scrub_pool(pool: &mut Pool<DiskStore>) -> io::Result<Option<u64>> {
+    let mut scrubber = Scrubber::default();
+    for time_s in 0..45 {
+        scrubber.run_due_step(Instant(time_s * 1_000_000), pool)?;
+    }
+    Ok(pool.get_status(Instant(0)).damaged_index)
+}
+
+#[test]
+fn scrubber_finds_damage_in_an_archive_that_nothing_else_reads() {
+    let directory = extract_release_0_2_0_gateway();
+    let mut pool = open_pool(directory.path());
+    assert_eq!(scrub_pool(&mut pool).unwrap(), None);
+    let archive = Connection::open(directory.path().join("settlement/archive/period-0.sqlite"));
+    let damage = "UPDATE commands SET content = zeroblob(16)
+        WHERE log_index = (SELECT max(log_index) FROM commands) RETURNING log_index";
+    let index: i64 = (archive.unwrap().query_row(damage, [], |row| row.get(0))).unwrap();
+    assert_eq!(scrub_pool(&mut pool).unwrap(), Some(index.cast_unsigned()));
+}
+
+#[test]
+fn scrubber_finds_a_damaged_row_behind_the_page_cache() {
+    let directory = extract_release_0_2_0_gateway();
+    let mut pool = open_pool(directory.path());
+    let store = pool.get_store_mut();
+    store.put(&[0xFE; 3], &[0xA7; 64]).unwrap();
+    store.commit().unwrap();
+    (store
+        .connection
+        .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)"))
+    .unwrap();
+    assert_eq!(scrub_pool(&mut pool).unwrap(), None);
+    let path = directory.path().join("settlement/pool.sqlite");
+    let mut content = fs::read(&path).unwrap();
+    let offset = content.windows(64).position(|bytes| bytes == [0xA7; 64]);
+    content[offset.unwrap()] ^= 1;
+    fs::write(path, content).unwrap();
+    let error = scrub_pool(&mut pool).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+}
+
+/// Returns a state whose 400 entries are all of `term`.
+fn build_state(term: u64) -> DurableState {
+    // The term, the last index, one term marker, no incarnations and `is_recovered`.
+    decode(&encode(&(
+        term,
+        400_u64,
+        (1_u8, 1_u64, 0_u8, term),
+        0_u8,
+        true,
+    )))
+    .unwrap()
+}
+
+#[test]
+fn archive_of_the_log_before_a_rebuild_is_neither_read_nor_extended() {
+    let directories = [2, (1 << 32) + 2].map(|term| {
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = DiskStore::open(directory.path()).unwrap();
+        store.write_state(&build_state(term)).unwrap();
+        for index in 2..=400 {
+            store.write_command(index, &term.to_le_bytes()).unwrap();
+        }
+        store.commit().unwrap();
+        let last_index = if term == 2 { 100 } else { 200 };
+        store.archive_commands(1, last_index).unwrap().unwrap();
+        directory
+    });
+    let [old_path, new_path] =
+        (directories.each_ref()).map(|directory| directory.path().join("archive/period-0.sqlite"));
+    let mut store = DiskStore::open(directories[1].path()).unwrap();
+    let command = store.read_command(50).unwrap();
+    drop(store);
+    fs::copy(old_path, new_path).unwrap();
+    store = DiskStore::open(directories[1].path()).unwrap();
+    for index in [150, 50] {
+        assert_eq!(find_damage(&store, index).unwrap().file_indexes, 1..201);
+        store.write_command(index, &command).unwrap();
+        store.commit().unwrap();
+        store.archive_commands(1, 400).unwrap().unwrap();
+        assert_eq!(store.read_command(index).unwrap(), command);
+    }
+}
+
+#[test]
+fn start_completes_a_salvage_that_a_crash_has_interrupted() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = fill_store(directory.path(), 50);
+    store.write_state(&build_state(2)).unwrap();
+    store.put(&[1], &[1]).unwrap();
+    store.commit().unwrap();
+    let journal_path = directory.path().join("pool.sqlite-wal");
+    let journal = fs::read(&journal_path).unwrap();
+    drop(store);
+    salvage::prepare_salvaged_database(directory.path(), "corrupt.sqlite").unwrap();
+    // It remains if its checkpoint fails.
+    fs::write(journal_path, journal).unwrap();
+    let store = DiskStore::open(directory.path()).unwrap();
+    assert_eq!(store.read_state().unwrap(), build_state(2));
+    assert_eq!(store.get(&[1]).unwrap(), None);
+    assert_has_all_commands(&store);
+}
+
+#[test]
+fn store_of_release_0_2_0_opens_with_all_periods_receipts_and_prices() {
+    let directory = extract_release_0_2_0_gateway();
     // The second pass opens the migrated store.
     for _ in 0..2 {
-        let store = DiskStore::open(&directory.path().join("settlement")).unwrap();
-        let (id, secret) = (
-            NodeId::from_gateway_index(0),
-            nexbridge_fixtures::OPERATOR_SECRET,
-        );
-        let mut pool =
-            Pool::new(Instant(0), manifest.clone(), id, &secret, [0; 32], store).unwrap();
+        let mut pool = open_pool(directory.path());
         let result = pool.run_query(|queries| {
             let periods = queries.list_periods()?;
             assert_eq!(
