@@ -50,6 +50,8 @@ pub(super) struct Account {
     pending_checkpoint: Option<Checkpoint>,
     /// Whether the store was empty or old, and no receipt has been built since.
     pub has_lost_readings: bool,
+    /// That of a neighbor's checkpoint that has shown this.
+    lost_sequence: Option<Sequence>,
     /// `None` until there is a sample to start from.
     pub recorder: Option<Recorder>,
     /// Whether the meter has been read since it started from a stored sample, and since the last pause.
@@ -75,8 +77,8 @@ impl Account {
         // A receipt that the gateways have returned lacks the neighbors' signatures.
         let is_returned =
             |entry: &Entry| entry.peer_signatures.len() < entry.receipt.value.links.len();
-        let has_lost_readings = state.pending.is_none()
-            && (state.is_restored || state.last_saved.as_ref().is_some_and(is_returned));
+        let has_lost_readings = state.is_restored
+            || (state.pending.is_none() && state.last_saved.as_ref().is_some_and(is_returned));
         let start = match &saved {
             Some(saved) => (saved.checkpoint)
                 .map(|checkpoint| checkpoint.last_sample)
@@ -94,6 +96,7 @@ impl Account {
             pending: state.pending,
             pending_checkpoint,
             has_lost_readings,
+            lost_sequence: None,
             recorder: start
                 .map(|(sample, interval)| Recorder::new(sample, interval, &state.readings, limits)),
             is_meter_current: false,
@@ -122,6 +125,22 @@ impl Account {
     /// Whether `sequence` follows the newest acknowledged receipt.
     pub fn is_newer(&self, sequence: Sequence) -> bool {
         Some(sequence) > self.get_acknowledgement().map(|last| last.sequence)
+    }
+
+    /// A neighbor holds a checkpoint with `sequence`. Nothing else exposes an old disk to a rebuilt log.
+    pub fn handle_returned_sequence(&mut self, sequence: Sequence) {
+        if self.is_newer(sequence)
+            && self.pending.as_ref().map(Entry::get_sequence) < Some(sequence)
+        {
+            self.has_lost_readings = true;
+            self.lost_sequence = self.lost_sequence.max(Some(sequence));
+        }
+    }
+
+    /// Whether a neighbor's checkpoint is the only evidence of a lost receipt that would outlast a restart.
+    pub fn is_behind_neighbors(&self) -> bool {
+        self.lost_sequence
+            .is_some_and(|sequence| self.is_newer(sequence))
     }
 
     /// Returns the keys of the statements that may be the newest at the gateways.
@@ -330,7 +349,7 @@ impl Account {
         }
         self.unstored.entries.push(entry.clone());
         self.pending_checkpoint = Checkpoint::from_entry(&entry);
-        self.has_lost_readings = false;
+        (self.has_lost_readings, self.lost_sequence) = (false, None);
         self.pending = Some(entry);
     }
 

@@ -80,6 +80,8 @@ pub struct SiteSettlement {
     unopened_receipt: Option<(AcknowledgedReceipt, bool)>,
     /// Whether the account has held the gateways' newest receipt. Older checkpoints would replace better ones.
     has_newest_receipt: bool,
+    /// Whether a gateway has answered which receipt is the newest, if only from an old log.
+    has_gateway_answer: bool,
     /// `REPLICA_TIMEOUT` after the site has got the time, until that passes.
     replica_deadline: Option<Instant>,
     headers: HeaderBuffer,
@@ -145,6 +147,7 @@ impl SiteSettlement {
             is_store_open: false,
             unopened_receipt: None,
             has_newest_receipt: false,
+            has_gateway_answer: false,
             replica_deadline: None,
             headers: HeaderBuffer::default(),
             clearing: None,
@@ -375,7 +378,7 @@ impl SiteSettlement {
         match event {
             Event::Header(header) => self.headers.insert_header(now, header),
             Event::Acknowledged { receipt, is_newest } => {
-                self.is_enrolled = true;
+                (self.is_enrolled, self.has_gateway_answer) = (true, true);
                 self.unopened_receipt = Some((*receipt, is_newest));
                 self.open_newest_receipt(now);
                 let is_unopened = self.unopened_receipt.is_some();
@@ -398,7 +401,7 @@ impl SiteSettlement {
                 }
             }
             Event::LoadAcknowledgement(sequence) => self.account.request_entry(sequence),
-            Event::NoReceipt => {}
+            Event::NoReceipt => self.has_gateway_answer = true,
         }
     }
 
@@ -584,6 +587,10 @@ impl SiteSettlement {
         if self.unopened_receipt.is_some() || self.restore_from_replicas() {
             return;
         }
+        // The close recognizes a continuation after a rebuild of the log by the interval in which it is built.
+        if self.account.has_lost_readings && !self.has_gateway_answer {
+            return;
+        }
         let is_history_stored = self.is_history_stored();
         let account = &mut self.account;
         if !self.is_store_open || account.get_pending_receipt().is_some() {
@@ -645,6 +652,11 @@ impl SiteSettlement {
             self.handle_uplink_event(now, event);
         }
         self.open_newest_receipt(now);
+        if self.is_store_open
+            && let Some(sequence) = self.replicas.take_returned_sequence()
+        {
+            self.account.handle_returned_sequence(sequence);
+        }
         self.replica_deadline.take_if(|deadline| now >= *deadline);
         let end_interval = (self.close_intervals(now).then_some(Interval::MAX))
             .or_else(|| self.find_awaited_interval(now));
@@ -653,7 +665,7 @@ impl SiteSettlement {
         }
         self.advance_clearing(now);
         self.store_and_replicate_readings(now);
-        if self.has_newest_receipt {
+        if self.has_newest_receipt && !self.account.is_behind_neighbors() {
             (self.replicas).send_checkpoints(self.account.get_checkpoints());
         }
         if let Some(sample) = (self.undated_readings).take_due_sample(now, self.clock.is_some()) {

@@ -12,7 +12,8 @@ use super::key_shares::{KeyShare, combine_shares, split_replica_key};
 use crate::store::{ReplicaChanges, ReplicaKey, ReplicaSlot};
 use crate::transport::message::{decode_tagged, encode_tagged};
 use crate::{
-    Entry, Interval, Reading, SealedStatement, StatementKey, StatementRoot, decode, encode,
+    Entry, Interval, Reading, SealedStatement, Sequence, StatementKey, StatementRoot, decode,
+    encode,
 };
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
@@ -111,6 +112,8 @@ pub(super) struct Replicas {
     restored_readings: BTreeMap<NodeId, Vec<Reading>>,
     /// That of the newest reading that any neighbor has returned.
     returned_interval: Option<Interval>,
+    /// That of the newest returned checkpoint, until it is taken.
+    returned_sequence: Option<Sequence>,
     outputs: VecDeque<ServiceOutput>,
 }
 
@@ -124,6 +127,7 @@ impl Replicas {
             cipher: XChaCha20Poly1305::new(&root.derive_replica_key().into()),
             key_cipher: XChaCha20Poly1305::new(&key.into()),
             returned_interval: None,
+            returned_sequence: None,
             peers: BTreeMap::new(),
             held: HeldReplicas::default(),
             is_store_open: false,
@@ -229,6 +233,11 @@ impl Replicas {
     /// Whether a neighbor has returned a reading of `interval` or a later one.
     pub fn has_returned_reading_from(&self, interval: Interval) -> bool {
         self.returned_interval >= Some(interval)
+    }
+
+    /// Returns the sequence of the newest checkpoint that the neighbors have returned since the last call.
+    pub fn take_returned_sequence(&mut self) -> Option<Sequence> {
+        self.returned_sequence.take()
     }
 
     pub fn has_awaited_peer(&self) -> bool {
@@ -363,6 +372,13 @@ impl Replicas {
                             peer.returned_shares.truncate(MAX_SHARE_COUNT);
                         }
                     }
+                }
+                for root in &self.statement_roots {
+                    let cipher = XChaCha20Poly1305::new(&root.derive_replica_key().into());
+                    let sequences = (peer.returned_checkpoints.iter()).filter_map(|bytes| {
+                        Some(decrypt_value::<Checkpoint>(&cipher, bytes)?.sequence)
+                    });
+                    self.returned_sequence = self.returned_sequence.max(sequences.max());
                 }
                 if !self.has_awaited_peer() || !could_send_shares && self.may_send_shares() {
                     self.schedule_keys();

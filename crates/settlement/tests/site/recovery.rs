@@ -501,3 +501,41 @@ fn emptied_neighbor_regains_its_key_share_while_another_is_absent() {
     fleet.run_until(60.0);
     assert_eq!(list_period_amounts(&fleet, 1).len(), 1);
 }
+
+#[test]
+fn old_disk_states_from_which_interval_it_has_continued_after_a_rebuild() {
+    for (is_pending, is_restarted) in [(true, false), (false, false), (false, true)] {
+        let mut fleet = Fleet::start();
+        let mut time_s = 20.0;
+        while (fleet.sites[1].store.entries.get(&2))
+            .is_none_or(|entry| entry.acknowledgement.is_none() != is_pending)
+        {
+            time_s += 0.05;
+            assert!(time_s < 30.0, "site 1 has not stored receipt 2");
+            fleet.run_until(time_s);
+        }
+        let old_store = fleet.sites[1].store.clone();
+        // No period ends, so no entry site holds a later receipt.
+        fleet.run_until(37.0);
+        fleet.pool = None;
+        fleet.sites[1].store = old_store;
+        fleet.start_site(1);
+        fleet.run_until(52.0);
+        if is_restarted {
+            fleet.start_site(1);
+        }
+        fleet.revise_manifest(|manifest| manifest.parameters.log_generation += 1);
+        fleet.start_empty_gateway();
+        fleet.run_until(99.0);
+        let start = fleet.sites[1]
+            .list_statements()
+            .pop()
+            .unwrap()
+            .chain_start
+            .unwrap();
+        assert!(
+            start.first_interval == 2 && start.filing_interval >= 5,
+            "is_pending = {is_pending}, is_restarted = {is_restarted}: {start:?}"
+        );
+    }
+}
