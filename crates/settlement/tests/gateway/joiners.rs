@@ -20,6 +20,28 @@ fn revise_manifest(fleet: &mut Fleet, kind: RevisionKind, change: impl FnOnce(&m
     });
 }
 
+/// `JOINER` is enrolled in the second interval, and has not started.
+fn start_fleet_without_joiner() -> Fleet {
+    let mut fleet = Fleet::new(60);
+    fleet.set_isolated(JOINER, true);
+    fleet.pools.clear();
+    fleet.manifest.members[3].weight_changes.push(WeightChange {
+        revision: 2,
+        previous_weight_kwh: 0,
+    });
+    (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+    fleet.run_for(INTERVAL_S + 18);
+    revise_manifest(&mut fleet, RevisionKind::Other, |_| {});
+    fleet
+}
+
+fn rebuild_log(fleet: &mut Fleet) {
+    (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+    revise_manifest(fleet, RevisionKind::LogRebuild, |manifest| {
+        manifest.parameters.log_generation += 1;
+    });
+}
+
 /// A rebuilt log cannot tell a first start from a lost disk. A receipt in the period of the enrollment
 /// states when the sequence began, so the close does not omit the site.
 #[test]
@@ -28,22 +50,10 @@ fn opening_receipt_after_a_rebuild_starts_in_the_period_of_the_enrollment() {
         (false, (1, FIRST_INTERVAL + 4)),
         (true, (0, FIRST_INTERVAL)),
     ] {
-        let mut fleet = Fleet::new(60);
-        fleet.set_isolated(JOINER, true);
-        fleet.pools.clear();
-        fleet.manifest.members[3].weight_changes.push(WeightChange {
-            revision: 2,
-            previous_weight_kwh: 0,
-        });
-        (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
-        fleet.run_for(INTERVAL_S + 18);
-        revise_manifest(&mut fleet, RevisionKind::Other, |_| {});
+        let mut fleet = start_fleet_without_joiner();
         fleet.run_for(4 * INTERVAL_S);
         if is_rebuilt {
-            (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
-            revise_manifest(&mut fleet, RevisionKind::LogRebuild, |manifest| {
-                manifest.parameters.log_generation += 1;
-            });
+            rebuild_log(&mut fleet);
         }
         fleet.run_for(2 * INTERVAL_S);
         fleet.set_isolated(JOINER, false);
@@ -58,4 +68,15 @@ fn opening_receipt_after_a_rebuild_starts_in_the_period_of_the_enrollment() {
             (FIRST_INTERVAL + 9, 1_000)
         );
     }
+}
+
+#[test]
+fn opening_receipt_after_a_rebuild_within_the_period_of_the_enrollment_starts_with_it() {
+    let mut fleet = start_fleet_without_joiner();
+    rebuild_log(&mut fleet);
+    fleet.run_for(INTERVAL_S / 2);
+    fleet.set_isolated(JOINER, false);
+    fleet.run_for(2 * INTERVAL_S);
+    let opening = fleet.sites[&JOINER].saved[&0].acknowledgement.value;
+    assert_eq!((opening.period, opening.next_interval), (0, FIRST_INTERVAL));
 }

@@ -132,7 +132,7 @@ impl Book {
             .expect("receipts are accepted only after the start"))
     }
 
-    /// Returns the start of the period before `first`, if `site` may have had receipts in it that a rebuild
+    /// Returns the start of the period in which `site` was enrolled, if it may have had receipts in it that a rebuild
     /// has lost. Its receipts for that period tell the close that its sequence has begun anew.
     fn find_enrollment_period(
         store: &impl Store,
@@ -143,11 +143,13 @@ impl Book {
         let precedes_rebuild = (manifest.find_newest_revision(RevisionKind::LogRebuild))
             .is_some_and(|revision| manifest.get_weight_kwh(site, revision) > 0);
         let has_weight = manifest.get_weight_kwh(site, first.weight_revision) > 0;
-        let Some(period) = (first.period.checked_sub(1)).filter(|_| precedes_rebuild && has_weight)
+        let Some(period) =
+            (first.period.checked_sub(has_weight.into())).filter(|_| precedes_rebuild)
         else {
             return Ok(None);
         };
-        let last_header = (PERIODS.get(store, [period, 0])?).filter(|header| header.is_period_end);
+        let last_header =
+            (PERIODS.get(store, [period, 0])?).filter(|header| header.is_period_end == has_weight);
         Ok(last_header.map(|header| Cursor {
             interval: header.totals.first_interval,
             period,
