@@ -26,4 +26,6 @@ None.
 A model tester later read that the month of the upgrade used the last capacity without that warning. It now has it too
 (`operator_payment_of_the_upgrade_month_counts_the_time_before_the_upgrade`).
 
-Still open: `--final` pays a share to a site that joined after the month, because its file equals that of a member that was down throughout. `old_month_pays_no_share_to_a_site_that_joined_later` is expected to fail.
+`--final` then still paid a full share to a site that joined after the month. Two histories give the same manifest, files and ledgers: the site was
+enrolled in the next month, or it was enrolled earlier and first started then. So the close names the site. In both it owed no share of the work, because 0.1.0 charged
+one only to running sites, so `--final` now pays it none. `--accept ID` states that it was a member. Test: `old_month_pays_no_share_to_a_site_that_joined_later`.

@@ -19,5 +19,5 @@ Tests: `energy_after_a_final_receipt_or_a_removal_is_not_paid`.
 
 ## Cost
 
-A reading cannot be divided, so the interval of a forced removal counts whole, and an extended one not at all. A removal
-that 0.2.0 signed has no time, and counts to the end of its period.
+A reading cannot be divided, so the interval of a forced removal counts whole, and an extended one not at all. For a removal
+that 0.2.0 signed, see [undated-removal-pays-later-energy](undated-removal-pays-later-energy.md).

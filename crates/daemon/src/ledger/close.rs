@@ -146,9 +146,9 @@ impl Arguments {
                 warnings.extend(evidence.add_log_period(&header, &receipts, &secret));
             }
         }
-        for site in evidence.list_removed_signers(manifest) {
+        for site in evidence.list_unproven_leavers(manifest, options) {
             if let Some(last) = client.fetch_last_receipt(site)? {
-                evidence.add_acknowledgement(&last.acknowledgement);
+                evidence.add_last_receipt(&last);
             }
         }
         for site in list_unproven_joiners(manifest, evidence, options) {

@@ -130,13 +130,20 @@ impl PeriodTerms<'_> {
     /// Returns the end of the intervals that `claim` states anew, if a lost log may have had receipts for them.
     fn find_lost_receipts(&self, claim: &Claim) -> Option<Interval> {
         let start = claim.chain_start.filter(|_| !self.is_accepted)?;
+        // A continuation has `sample_interval == filing_interval`. A rebuilt log would have started the
+        // receipts of a member that joined during this period with the period's first interval.
+        let is_opening_original = self.enrollment.first_revision > self.header.weight_revision
+            && start.sample_interval < start.filing_interval
+            && start.first_interval > self.header.totals.first_interval;
         (self.iterate_rebuild_intervals())
             .filter(|interval| {
                 start.first_interval < *interval && *interval <= start.filing_interval
             })
             .map(|interval| interval.min(start.sample_interval))
             .max()
-            .filter(|interval| *interval > self.header.totals.first_interval)
+            .filter(|interval| {
+                *interval > self.header.totals.first_interval && !is_opening_original
+            })
     }
 
     /// Whether the gateways have shown that no receipt of the period follows `newest`.
@@ -239,6 +246,12 @@ impl Account {
         self.defect = self.defect.max(Some(defect));
     }
 
+    /// A forced close bills `unfiled_share` too.
+    pub fn compute_position_picos(&self, is_forced: bool) -> i128 {
+        let share_picos = self.unfiled_share.money_picos;
+        self.position.money_picos - if is_forced { share_picos } else { 0 }
+    }
+
     /// `is_share_billed` says whether the position already includes `unfiled_share`.
     pub fn compute_max_owed(&self, is_share_billed: bool) -> i128 {
         let share_picos = self.unfiled_share.money_picos;
@@ -292,8 +305,8 @@ impl Account {
         };
         let Some(defect) = rejection.or(remaining.err()) else {
             self.position += opened.into_iter().sum::<Amount>() - (whole_share - stated_share);
-            if let Some((interval, amount)) = remaining.unwrap_or_default().uncertain {
-                self.add_defect(Defect::ExtendedReading(interval));
+            if let Some((defect, amount)) = remaining.unwrap_or_default().uncertain {
+                self.add_defect(defect);
                 self.max_unknown_picos += (-amount.money_picos).max(0);
             }
             return;

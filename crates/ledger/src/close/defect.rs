@@ -21,6 +21,10 @@ pub(super) enum Defect {
     )]
     ExtendedReading(Interval),
     #[error(
+        "has unreported energy from interval {0} on, and release 0.2.0 has not dated its removal; --accept counts that energy, and --final does not"
+    )]
+    UndatedRemoval(Interval),
+    #[error(
         "states one total for unreported energy that has different terms; it must run `ledger sign --per-interval`"
     )]
     UndividedEnergy,
@@ -63,6 +67,7 @@ impl Defect {
             | Self::Outdated(_)
             | Self::UnknownPrice(_)
             | Self::ExtendedReading(_)
+            | Self::UndatedRemoval(_)
             | Self::UndividedEnergy
             | Self::UnverifiedPrice => Status::Provisional,
             Self::Missing | Self::MissingV1Records => Status::Missing,

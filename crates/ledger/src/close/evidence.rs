@@ -66,6 +66,8 @@ pub struct Evidence<'a> {
     pub(super) unfiled_spans: BTreeMap<NodeId, Vec<UnfiledSpan>>,
     /// The interval after each site's newest known receipt of any period.
     next_intervals: BTreeMap<NodeId, Interval>,
+    /// The acknowledgements of removed members whose newest receipt at the gateways is final.
+    final_acknowledgements: BTreeMap<NodeId, Acknowledgement>,
     pub(super) opening_periods: BTreeMap<NodeId, Period>,
     /// By signer. The signatures are not verified.
     link_records: BTreeMap<NodeId, Vec<Signed<LinkRecord>>>,
@@ -111,6 +113,7 @@ impl<'a> Evidence<'a> {
             ledger_ends: BTreeMap::new(),
             unfiled_spans: BTreeMap::new(),
             next_intervals: BTreeMap::new(),
+            final_acknowledgements: BTreeMap::new(),
             opening_periods: BTreeMap::new(),
             link_records: BTreeMap::new(),
             migrations: BTreeMap::new(),
@@ -146,11 +149,48 @@ impl<'a> Evidence<'a> {
     }
 
     /// Returns the removed members whose files state the end of a ledger.
-    pub fn list_removed_signers(&self, manifest: &Manifest) -> Vec<NodeId> {
+    fn list_removed_signers(&self, manifest: &Manifest) -> Vec<NodeId> {
         let sites = self.ledger_ends.keys().copied();
         sites
             .filter(|site| manifest.find_member(*site).is_none())
             .collect()
+    }
+
+    /// Returns the removed members whose newest receipt the close needs: those that have a file, and those
+    /// that have a weight but no receipt in one of its periods.
+    pub fn list_unproven_leavers(
+        &self,
+        manifest: &Manifest,
+        options: &CloseOptions,
+    ) -> BTreeSet<NodeId> {
+        let lacks_claim = |site: NodeId| {
+            self.headers.values().any(|header| {
+                options.covers_period(header)
+                    && manifest.get_weight_kwh(site, header.weight_revision) > 0
+                    && !self.claims.contains_key(&(site, header.period))
+            })
+        };
+        (manifest
+            .former_members
+            .iter()
+            .map(|former| former.member.id))
+        .filter(|site| manifest.find_member(*site).is_none() && lacks_claim(*site))
+        .chain(self.list_removed_signers(manifest))
+        .collect()
+    }
+
+    /// Adds a removed member's newest receipt at the gateways. No energy follows a final one.
+    pub fn add_last_receipt(&mut self, saved: &AcknowledgedReceipt) {
+        let (receipt, acknowledgement) = (&saved.receipt.value, saved.acknowledgement.value);
+        self.add_acknowledgement(&saved.acknowledgement);
+        if receipt.is_final
+            && acknowledgement.receipt_hash == receipt.compute_hash()
+            && acknowledgement.fleet_id == self.keys.fleet_id
+            && self.keys.is_certified(&saved.acknowledgement)
+        {
+            self.final_acknowledgements
+                .insert(acknowledgement.site, acknowledgement);
+        }
     }
 
     /// Adds an acknowledgement of any period, if the gateways have signed it. A site's newest exposes an
@@ -358,16 +398,24 @@ impl<'a> Evidence<'a> {
             .get(&(site, period))
             .cloned()
             .unwrap_or_default();
-        if let Some(end) = self.ledger_ends.get(&site) {
-            let saved = end.acknowledgement.value;
-            if saved.period < period {
-                claims.push(Claim {
-                    disclosure: Disclosure::Opened,
-                    sequence: saved.sequence,
-                    is_final: end.is_final,
-                    ..Claim::default()
-                });
-            }
+        let ledger_end = self.ledger_ends.get(&site);
+        let newest = (ledger_end
+            .map(|end| (end.acknowledgement.value, end.is_final))
+            .into_iter())
+        .chain(
+            self.final_acknowledgements
+                .get(&site)
+                .map(|saved| (*saved, true)),
+        );
+        for (saved, is_final) in newest.filter(|(saved, _)| saved.period < period) {
+            claims.push(Claim {
+                disclosure: Disclosure::Opened,
+                sequence: saved.sequence,
+                is_final,
+                ..Claim::default()
+            });
+        }
+        if let Some(end) = ledger_end {
             for claim in claims
                 .iter_mut()
                 .filter(|claim| claim.disclosure == Disclosure::Absent)

@@ -5,6 +5,7 @@ use super::coverage::Coverage;
 use super::defect::Defect;
 use super::previous::PreviousAmount;
 use super::scope::Scope;
+use super::settled::{Adjustment, find_adjustment, keep_settled_rounding};
 use crate::money::{Cents, divide_by_weight, round_keeping_sum};
 use nexbridge_settlement::{Header, Interval, Period};
 use nexbridge_types::NodeId;
@@ -95,31 +96,20 @@ pub(super) struct Part {
     pub has_ended: bool,
 }
 
-fn compute_position_picos(account: &Account, is_forced: bool) -> i128 {
-    let share_picos = account.unfiled_share.money_picos;
-    account.position.money_picos - if is_forced { share_picos } else { 0 }
-}
-
-/// Whether `previous` may rest on a statement of the member at `index` that a forced close lacks.
-fn has_lost_statement(parts: &[Part], index: usize, previous: &PreviousAmount) -> bool {
-    let is_covered = |part: &&Part| {
-        (previous.scope.zip(part.period)).is_none_or(|(scope, period)| scope.has_period(period))
-    };
-    let mut accounts = parts
-        .iter()
-        .filter(is_covered)
-        .map(|part| &part.accounts[index]);
-    let positions = (accounts.clone()).map(|account| compute_position_picos(account, true));
-    previous.position != Some(Cents::from_picos(positions.sum()))
-        && accounts.any(|account| account.defect.map(Defect::get_status) == Some(Status::Missing))
-}
-
 /// Returns each member's position and its part of the pool, both exact.
-fn sum_parts(parts: &[Part], site_count: usize, is_forced: bool) -> Vec<[i128; 2]> {
-    let mut sums = vec![[0; 2]; site_count];
-    for part in parts {
-        let compute_position = |account| compute_position_picos(account, is_forced);
-        let positions: Vec<_> = part.accounts.iter().map(compute_position).collect();
+fn sum_parts(
+    parts: &[Part],
+    adjustments: &[Option<Adjustment>],
+    is_forced: bool,
+) -> Vec<[i128; 2]> {
+    let mut sums = vec![[0; 2]; adjustments.len()];
+    for (part_index, part) in parts.iter().enumerate() {
+        let compute_position = |(account, adjustment): (&Account, &Option<Adjustment>)| {
+            let adjustment = adjustment.filter(|found| is_forced && found.part_index == part_index);
+            account.compute_position_picos(is_forced)
+                + adjustment.map_or(0, |found| found.money_picos)
+        };
+        let positions = Vec::from_iter(part.accounts.iter().zip(adjustments).map(compute_position));
         let shares = divide_by_weight(-positions.iter().sum::<i128>(), &part.weights_kwh);
         for (index, [position, share]) in sums.iter_mut().enumerate() {
             *position += positions[index];
@@ -152,7 +142,20 @@ pub(super) fn build_closing(
     let has_ended = !has_gap && parts.iter().all(|part| part.has_ended);
     let mut problems = coverage.gaps;
     let mut is_forced = options.is_forced;
+    let previous_amounts = Vec::from_iter(
+        (sites.iter())
+            .map(|site| (options.previous_amounts.get(site).copied()).unwrap_or_default()),
+    );
+    let mut adjustments = vec![None; sites.len()];
     for (index, site) in sites.iter().enumerate().filter(|_| options.is_forced) {
+        if let Ok(adjustment) = find_adjustment(parts, index, &previous_amounts[index]) {
+            adjustments[index] = adjustment;
+        } else {
+            is_forced = false;
+            problems.push(format!(
+                "--final is ignored, because the previous amount of site {site} rests on a statement that this close lacks; pass that file"
+            ));
+        }
         if parts
             .iter()
             .any(|part| part.has_ended && part.accounts[index].is_share_unknown)
@@ -167,12 +170,15 @@ pub(super) fn build_closing(
     let is_pool_known = (parts.iter().flat_map(|part| &part.accounts)).all(|a| a.defect.is_none());
     let is_pool_shared = is_pool_known || is_forced;
     let is_final = is_pool_shared && has_ended;
-    let sums = sum_parts(parts, sites.len(), is_forced);
+    let sums = sum_parts(parts, &adjustments, is_forced);
     let totals: Vec<_> = sums
         .iter()
         .map(|[position, share]| position + share)
         .collect();
-    let totals = round_keeping_sum(&totals);
+    let mut totals = round_keeping_sum(&totals);
+    if is_forced && adjustments.iter().any(Option::is_some) {
+        keep_settled_rounding(&mut totals, &previous_amounts);
+    }
     let sum_weights = |index: usize| parts.iter().map(|part| part.payment_weights[index]).sum();
     let weights: Vec<u64> = (0..sites.len()).map(sum_weights).collect();
     let payment_picos = options.operator_payment.to_picos();
@@ -185,22 +191,18 @@ pub(super) fn build_closing(
     };
     for (index, &site) in sites.iter().enumerate() {
         let mut line = Line::new(Some(site), is_final, scope);
-        let previous_amount = (options.previous_amounts.get(&site).copied()).unwrap_or_default();
+        let previous_amount = previous_amounts[index];
         let previous = previous_amount.total;
         // The earlier close may have had the evidence that this one lacks.
         let is_partial = has_gap
-            || match defects[index].map(Defect::get_status) {
-                Some(Status::Provisional) => !is_forced,
-                Some(Status::Missing) => {
-                    !is_forced || has_lost_statement(parts, index, &previous_amount)
-                }
-                _ => false,
-            };
+            || (!is_forced && defects[index].map(Defect::get_status) == Some(Status::Provisional));
         let is_held_back = (is_partial && previous != Cents::ZERO)
             || defects[index].is_some_and(|defect| defect.is_amount_withheld(is_forced));
         let mut unbilled_picos = 0;
         if is_held_back {
-            line.position = previous;
+            line.pool_share = previous_amount.pool_share;
+            line.position = (previous_amount.position).unwrap_or(previous - line.pool_share);
+            line.operator_share = previous - line.position - line.pool_share;
             line.scope = previous_amount.scope.unwrap_or(scope);
             let positions = parts
                 .iter()

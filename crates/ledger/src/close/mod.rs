@@ -14,6 +14,7 @@ mod invoice;
 mod lines;
 mod previous;
 mod scope;
+mod settled;
 mod unfiled;
 mod v1_records;
 
@@ -109,8 +110,13 @@ pub fn close_month(
         )
     };
     let mut parts = Vec::from_iter(headers.iter().map(build_part));
-    let weights_kwh =
-        (sites.iter()).map(|site| v1_records.get_weight_kwh(manifest, *site, upgrade_revision));
+    let get_v1_weight_kwh = |site| v1_records.get_weight_kwh(manifest, site, upgrade_revision);
+    let is_membership_unknown = |site| {
+        v1_records.may_have_joined_later(site, upgrade_revision)
+            && !options.accepted_sites.contains(&site)
+    };
+    let weights_kwh = (sites.iter())
+        .map(|&site| get_v1_weight_kwh(site) * u64::from(!is_membership_unknown(site)));
     if has_migration {
         let interval_count = headers[0].totals.first_interval - options.intervals.start();
         for (payment_weight, weight_kwh) in parts[0].payment_weights.iter_mut().zip(weights_kwh) {
@@ -134,7 +140,11 @@ pub fn close_month(
     let needs_weights =
         has_v1_time && options.operator_payment != Cents::ZERO && !options.is_forced;
     for &site in sites.iter().filter(|_| needs_weights) {
-        if v1_records.is_weight_unknown(manifest, site, upgrade_revision) {
+        if is_membership_unknown(site) && get_v1_weight_kwh(site) > 0 {
+            coverage.gaps.push(format!(
+                "site {site} has no record of release 0.1.0 in this month and may have joined later; --final pays it no operator share for that time, and --accept {site} pays it one"
+            ));
+        } else if v1_records.is_weight_unknown(manifest, site, upgrade_revision) {
             coverage.gaps.push(format!(
                 "site {site} may have had another capacity in this month, because release 0.1.0 dated no change; --final uses its last one"
             ));

@@ -17,13 +17,15 @@ pub struct PreviousAmount {
     pub pool_share: Cents,
     /// Releases 0.1.0 and 0.2.0 wrote none.
     pub scope: Option<Scope>,
+    /// Whether `position` lacks the end of a period of `scope`.
+    pub is_partial: bool,
 }
 
 pub fn read_previous_amounts(path: &Path) -> Result<BTreeMap<NodeId, PreviousAmount>, FileError> {
     let mut amounts = BTreeMap::new();
     let columns = Columns {
         required: &["site_id", "amount"],
-        optional: &["position", "pool_share", "scope"],
+        optional: &["position", "pool_share", "scope", "status", "max_owed"],
     };
     read_columns(path, columns, MAX_SITE_COUNT + 1, |row| {
         if row.get_text("site_id").eq_ignore_ascii_case("pool") {
@@ -36,8 +38,12 @@ pub fn read_previous_amounts(path: &Path) -> Result<BTreeMap<NodeId, PreviousAmo
                 .ok_or_else(|| row.reject_value("scope", "is not what `ledger close` wrote"))
         };
         let scope_text = Some(row.get_text("scope")).filter(|text| !text.is_empty());
+        let scope = scope_text.map(parse_scope).transpose()?;
+        let may_owe = (row.get_optional_number("max_owed", 0.0..=f64::MAX)?) > Some(0.0);
         let amount = PreviousAmount {
-            scope: scope_text.map(parse_scope).transpose()?,
+            scope,
+            is_partial: scope.is_some_and(|scope| scope.is_open)
+                || (may_owe && row.get_text("status").eq_ignore_ascii_case("provisional")),
             total: to_cents(row.get_number("amount", range.clone())?),
             position: row
                 .get_optional_number("position", range.clone())?

@@ -10,13 +10,13 @@ use nexbridge_settlement::{Amount, Interval, Registers, Schedule};
 #[derive(Clone, Copy, Default)]
 pub(super) struct RemainingEnergy {
     pub amount: Amount,
-    /// The interval of a reading that ends after the removal, and its value beyond `amount`.
-    pub uncertain: Option<(Interval, Amount)>,
+    /// The value beyond `amount` of energy that may follow the removal, and the reason.
+    pub uncertain: Option<(Defect, Amount)>,
 }
 
 /// Returns the value of the `spans` from `first_interval` to the end of the period, without any share.
 /// The membership ends with the interval in which `removal_revision` was published, and not before the
-/// one after its last receipt.
+/// one after its last receipt. Release 0.2.0 dated no removal.
 pub(super) fn sum_unfiled_energy(
     terms: &PeriodTerms,
     evidence: &Evidence,
@@ -31,6 +31,8 @@ pub(super) fn sum_unfiled_energy(
         .map_or(Interval::MAX, |time| schedule.get_interval(time))
         .max(evidence.get_next_interval(site));
     let last_interval = terms.header.interval.min(removal_interval);
+    let last_certain_interval =
+        removal_time.map_or(evidence.get_next_interval(site), |_| removal_interval);
     let get_header = |interval| {
         evidence
             .interval_headers
@@ -40,7 +42,7 @@ pub(super) fn sum_unfiled_energy(
     // A restarted site adds what it finds to the interval in which it stopped. Any other reading
     // ends within the next interval.
     let is_read_after_removal = |span: &UnfiledSpan| {
-        schedule.get_interval(span.end_time) > removal_interval.saturating_add(1)
+        schedule.get_interval(span.end_time) > last_certain_interval.saturating_add(1)
     };
     let mut sum = RemainingEnergy::default();
     for span in spans {
@@ -49,7 +51,13 @@ pub(super) fn sum_unfiled_energy(
             continue;
         }
         let is_extended = is_read_after_removal(span);
-        if start < first_interval || end > last_interval || (is_extended && start < end) {
+        let is_undated = removal_time.is_none() && (is_extended || end > last_certain_interval);
+        let is_divided = if is_undated {
+            terms.is_accepted || start > last_certain_interval || start == end
+        } else {
+            !is_extended || start == end
+        };
+        if start < first_interval || end > last_interval || !is_divided {
             return Err(Defect::UndividedEnergy);
         }
         let header = get_header(start)?;
@@ -62,7 +70,9 @@ pub(super) fn sum_unfiled_energy(
             }
         }
         let mut certain = span.metered;
-        if is_extended && !terms.is_accepted {
+        if is_undated && start > last_certain_interval && !terms.is_accepted {
+            certain = Registers::default();
+        } else if is_extended && !terms.is_accepted {
             certain = (evidence.unfiled_spans[&site].iter())
                 .filter(|other| other.intervals == span.intervals && !is_read_after_removal(other))
                 .max_by_key(|other| other.end_time)
@@ -70,7 +80,12 @@ pub(super) fn sum_unfiled_energy(
         }
         sum.amount += header.compute_position(0, certain).amount;
         if certain != span.metered {
-            let (_, amount) = sum.uncertain.get_or_insert((start, Amount::ZERO));
+            let defect = if is_undated {
+                Defect::UndatedRemoval(start)
+            } else {
+                Defect::ExtendedReading(start)
+            };
+            let (_, amount) = sum.uncertain.get_or_insert((defect, Amount::ZERO));
             *amount += header.compute_position(0, span.metered - certain).amount;
         }
     }

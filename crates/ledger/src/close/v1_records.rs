@@ -81,7 +81,16 @@ impl<'a> V1Records<'a> {
         manifest.get_weight_kwh(site, revision)
     }
 
-    /// Whether an undated revision before the upgrade has resized the site, or may have added it after this month.
+    /// Whether the site has no record in this month, and an undated revision may have added it afterwards.
+    /// Release 0.1.0 charged a share of the work only to running sites, so it has owed none in any case.
+    pub fn may_have_joined_later(&self, site: NodeId, upgrade_revision: u64) -> bool {
+        upgrade_revision > FIRST_REVISION + 1
+            && !self.mirrored_picos.is_empty()
+            && !self.mirrored_picos.contains_key(&site)
+            && (self.statements.get(&site)).is_none_or(|statement| statement.links.is_empty())
+    }
+
+    /// Whether an undated revision before the upgrade has resized the site.
     pub fn is_weight_unknown(
         &self,
         manifest: &Manifest,
@@ -94,9 +103,6 @@ impl<'a> V1Records<'a> {
             .iter()
             .filter(|former| former.member.id == site);
         entries.any(|former| former.member.get_weight_kwh(FIRST_REVISION) != weight_kwh)
-            || (weight_kwh > 0
-                && upgrade_revision > FIRST_REVISION + 1
-                && !self.mirrored_picos.contains_key(&site))
     }
 
     /// Returns what is due to `site` in the month of the upgrade besides its receipts: its saved total,

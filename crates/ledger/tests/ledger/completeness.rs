@@ -41,13 +41,9 @@ pub fn close_with_gateways(
         });
         evidence.add_log_period(header, &Vec::from_iter(newest), &books.fleet.authority);
     }
-    for site in evidence.list_removed_signers(&books.fleet.manifest) {
+    for site in evidence.list_unproven_leavers(&books.fleet.manifest, options) {
         let mut entries = books.entries[site.0 as usize].iter().rev();
-        evidence.add_acknowledgement(
-            entries
-                .find_map(|entry| entry.acknowledgement.as_ref())
-                .unwrap(),
-        );
+        evidence.add_last_receipt(&entries.find_map(|entry| entry.to_acknowledged()).unwrap());
     }
     for interval in evidence.list_unpriced_intervals(&books.fleet.manifest, options) {
         evidence.add_prices(&books.headers[interval as usize..][..1]);

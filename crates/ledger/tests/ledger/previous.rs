@@ -1,13 +1,15 @@
 //! Sequences of closes, in which each gets its predecessor's output as `--previous`.
 
-use crate::books::{Books, build_example};
-use crate::close::{build_options, get_month, list_cents, write_statements};
-use crate::completeness::{build_forced_options, close_with_gateways};
+use crate::books::{Books, Clearing, build_example};
+use crate::close::{EXACT_CENTS, build_options, get_month, list_cents, write_statements};
+use crate::completeness::{assert_incomplete, build_forced_options, close_with_gateways};
 use nexbridge_ledger::close::{
-    CloseError, CloseOptions, Closing, Evidence, close_month, read_previous_amounts,
+    CloseError, CloseOptions, Closing, Evidence, PreviousAmount, close_month, read_previous_amounts,
 };
 use nexbridge_ledger::export::{Format, write_rows};
 use nexbridge_ledger::{Cents, FleetKeys};
+use nexbridge_settlement::Price;
+use nexbridge_types::NodeId;
 use std::fs::File;
 
 fn add_previous(books: &Books, previous: &Closing, options: CloseOptions) -> CloseOptions {
@@ -31,6 +33,7 @@ fn forced_close_bills_a_missing_member_of_which_the_previous_one_knew_no_more() 
     let expected = list_cents(&close(&build_final_options()), |line| line.amount);
     let first_period = close(&CloseOptions {
         period: Some(0),
+        operator_payment: Cents(4000),
         ..build_options()
     });
     let unforced = close(&add_previous(&books, &first_period, build_options()));
@@ -76,4 +79,81 @@ fn files_that_are_older_than_the_previous_close_are_refused() {
         let older = close(build_options()).unwrap();
         assert!(close(add_previous(&books, &older, build_options())).is_ok());
     }
+}
+
+#[test]
+fn forced_close_shares_out_no_position_that_its_member_keeps() {
+    let change_weight =
+        |index, clearing: &mut Clearing| clearing.misweighted_site = (index == 1).then_some(0);
+    for is_missing in [true, false] {
+        let mut books = build_example(|_, _| {});
+        let previous = close_with_gateways(&books, &[], 0, &build_options());
+        if is_missing {
+            books.entries[0].pop();
+        } else {
+            books = build_example(change_weight);
+        }
+        let options = add_previous(&books, &previous, build_forced_options());
+        let closing = close_with_gateways(&books, &[], 0, &options);
+        assert_eq!(
+            list_cents(&closing, |line| line.amount),
+            EXACT_CENTS,
+            "is_missing = {is_missing}"
+        );
+    }
+}
+
+#[test]
+fn rounded_position_of_a_missing_member_moves_no_cent() {
+    for price in 100_001..100_020 {
+        let mut books = build_example(|_, clearing| clearing.price = Price(price * 37));
+        let previous = close_with_gateways(&books, &[], 0, &build_options());
+        books.entries[3].pop();
+        let options = add_previous(&books, &previous, build_forced_options());
+        let closing = close_with_gateways(&books, &[], 0, &options);
+        assert_eq!(
+            list_cents(&closing, |line| line.due),
+            [0; 4],
+            "price = {price}"
+        );
+    }
+}
+
+#[test]
+fn forced_close_needs_the_file_behind_a_position_that_lacks_the_end_of_its_period() {
+    let books = build_example(|index, clearing| {
+        clearing
+            .metered_kwh
+            .retain(|site, _| (index, *site) != (1, 0))
+    });
+    let previous =
+        close_with_gateways(&books, &write_statements(&books, &[0]), 0, &build_options());
+    let options = add_previous(&books, &previous, build_forced_options());
+    assert_incomplete(
+        &close_with_gateways(&books, &[], 0, &options),
+        "--final is ignored, because the previous amount of site 0",
+    );
+}
+
+#[test]
+fn member_without_a_part_in_the_period_returns_its_previous_amount() {
+    let mut books = build_example(|_, _| {});
+    let mut options = build_options();
+    let manifest = &mut books.fleet.manifest;
+    let mut member = manifest.members[0].clone();
+    (member.id, member.nameplate) = (NodeId(4), Default::default());
+    manifest.members.insert(4, member);
+    let amount = PreviousAmount {
+        total: Cents(100),
+        ..PreviousAmount::default()
+    };
+    options.previous_amounts.insert(NodeId(4), amount);
+    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+    let mut evidence = Evidence::new(&keys);
+    evidence.add_files(&write_statements(&books, &[0, 1, 2, 3]), get_month());
+    let closing = close_month(&books.fleet.manifest, &evidence, &options).unwrap();
+    assert_eq!(
+        (closing.lines[4].site_id, closing.lines[4].due),
+        (Some(NodeId(4)), Cents(-100))
+    );
 }

@@ -1,6 +1,6 @@
 //! The close after a rebuild of the gateways' log, which then has only what the sites have returned.
 
-use crate::books::{Books, build_example};
+use crate::books::{Books, Clearing, build_example};
 use crate::close::{EXACT_CENTS, build_options, close_files, close_log, write_statements};
 use crate::completeness::{
     assert_final, assert_incomplete, build_forced_options, close_with_gateways,
@@ -8,16 +8,14 @@ use crate::completeness::{
 use nexbridge_ledger::close::Status;
 use nexbridge_settlement::{ChainStart, Schedule};
 use nexbridge_types::NodeId;
-use nexbridge_types::manifest::{RevisionKind, RevisionRecord};
+use nexbridge_types::manifest::{RevisionKind, RevisionRecord, WeightChange};
 
 fn rebuild_log(books: &mut Books, interval: u32) {
     let manifest = &mut books.fleet.manifest;
-    (
-        manifest.parameters.revision,
-        manifest.parameters.log_generation,
-    ) = (2, 1);
+    manifest.parameters.revision += 1;
+    manifest.parameters.log_generation = 1;
     manifest.revisions.push(RevisionRecord {
-        revision: 2,
+        revision: manifest.parameters.revision,
         time: Schedule::new(&manifest.parameters).get_start_time(interval),
         kind: RevisionKind::LogRebuild,
     });
@@ -76,5 +74,39 @@ fn forced_close_bills_no_share_for_receipts_that_a_rebuilt_log_may_lack() {
             "{:?}",
             closing.problems
         );
+    }
+}
+
+#[test]
+fn joiner_whose_opening_receipt_precedes_the_rebuild_is_final() {
+    for (first_interval, is_lost) in [(1, false), (0, true)] {
+        let chain_start = ChainStart {
+            sample_interval: 1,
+            filing_interval: 3,
+            first_interval,
+        };
+        let mut books = Books::new(&[1000; 3]);
+        let manifest = &mut books.fleet.manifest;
+        manifest.parameters.total_capacity.0 -= manifest.members[2].nameplate.capacity.0;
+        manifest.members[2].weight_changes.push(WeightChange {
+            revision: 2,
+            previous_weight_kwh: 0,
+        });
+        for interval in 0..2 {
+            books.add_clearing(&Clearing {
+                metered_kwh: (0..3).map(|site| (site, 0)).collect(),
+                is_period_end: interval == 1,
+                chain_starts: [(2, chain_start)].into(),
+                ..Clearing::default()
+            });
+        }
+        books.fleet.manifest.parameters.revision = 2;
+        rebuild_log(&mut books, 2);
+        let closing = close_log(&books, &build_options());
+        if is_lost {
+            assert_incomplete(&closing, "site 2 has begun its receipts anew");
+        } else {
+            assert_final(&closing, &[0; 3]);
+        }
     }
 }

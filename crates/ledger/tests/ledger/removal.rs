@@ -1,8 +1,8 @@
 //! The close and the audit of a member that was removed without a final receipt.
 
-use crate::books::{Books, Clearing};
+use crate::books::{Books, Clearing, build_example};
 use crate::close::{
-    build_options, remove_member, sign_statement, write_statement, write_statements,
+    EXACT_CENTS, build_options, remove_member, sign_statement, write_statement, write_statements,
 };
 use crate::completeness::{
     assert_final, assert_incomplete, build_books_with_removed_site, build_forced_options,
@@ -131,5 +131,39 @@ fn only_a_completed_retirement_requires_a_final_receipt() {
     assert_eq!(
         list_audit_problems(&books),
         ["site 0: the receipts from interval 2 on are missing or not saved"]
+    );
+}
+
+#[test]
+fn energy_that_may_follow_an_undated_removal_is_paid_only_on_request() {
+    let mut books = build_books_with_removed_site(2, false);
+    books.fleet.manifest.revisions.clear();
+    let paths = write_unfiled_statement(&books, &[2, 3], UnfiledDetail::PerInterval);
+    let close = |options| close_with_gateways(&books, &paths, 0, &options);
+    assert_incomplete(
+        &close(build_options()),
+        "site 0 has unreported energy from interval 3 on",
+    );
+    // 100 kWh at 0.70 + 0.02 in interval 2, and 100 kWh at 1.00 + 0.02 in interval 3.
+    assert_eq!(close(build_forced_options()).lines[0].amount, Cents(4800));
+    let options = CloseOptions {
+        accepted_sites: [NodeId(0)].into(),
+        ..build_options()
+    };
+    assert_final(&close(options), &[11_600, -5800, -5800]);
+}
+
+#[test]
+fn final_receipt_covers_a_later_period_in_which_the_member_has_kept_its_weight() {
+    let mut books = build_example(|index, clearing| {
+        (clearing.is_period_end, clearing.final_sites) = (true, [1].into());
+        clearing
+            .metered_kwh
+            .retain(|site, _| (index, *site) != (1, 1));
+    });
+    remove_member(&mut books, 1);
+    assert_final(
+        &close_with_gateways(&books, &[], 0, &build_options()),
+        &EXACT_CENTS,
     );
 }

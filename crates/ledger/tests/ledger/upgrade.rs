@@ -570,9 +570,8 @@ fn damaged_copies_of_the_neighbors_cost_no_old_record() {
     assert_eq!(count_records(), expected_count);
 }
 
-/// A known issue: release 0.1.0 dated no enrollment, and a member that was down for the whole month has the same file.
+/// Release 0.1.0 dated no enrollment, and a member that was down for the whole month has the same file.
 #[test]
-#[should_panic(expected = "a site that joined later has an operator share")]
 fn old_month_pays_no_share_to_a_site_that_joined_later() {
     let upgrade = Upgrade::new(|_, _| {});
     let paths = [0, 1, 2, 3, 4].map(|site| upgrade.get_old_statement_path(site));
@@ -584,16 +583,27 @@ fn old_month_pays_no_share_to_a_site_that_joined_later() {
         let signed = Signed::new(statement, upgrade.books.get_secret(site));
         fs::write(path, serde_json::to_vec(&signed).unwrap()).unwrap();
     }
-    let options = CloseOptions {
+    let mut options = CloseOptions {
         operator_payment: Cents(8000),
-        ..build_forced_options()
+        ..build_options()
     };
-    let shares = list_cents(&upgrade.close_files(&paths, &options), |line| {
-        line.operator_share
-    });
-    assert_eq!(
-        shares,
-        [2000, 1000, 3000, 2000, 0],
-        "a site that joined later has an operator share"
+    assert_incomplete(
+        &upgrade.close_files(&paths, &options),
+        "site 4 has no record of release 0.1.0",
     );
+    options.is_forced = true;
+    for paths in [&paths[..], &paths[..4]] {
+        let shares = list_cents(&upgrade.close_files(paths, &options), |line| {
+            line.operator_share
+        });
+        assert_eq!(shares, [2000, 1000, 3000, 2000, 0]);
+    }
+    let options = CloseOptions {
+        operator_payment: Cents(8500),
+        accepted_sites: [NodeId(4)].into(),
+        ..build_options()
+    };
+    let closing = upgrade.close_files(&paths, &options);
+    assert_eq!(closing.problems, [""; 0]);
+    assert_eq!(closing.lines[4].operator_share, Cents(500));
 }
