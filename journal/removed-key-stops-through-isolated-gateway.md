@@ -10,10 +10,14 @@
 
 | Case | Why the order is unknown |
 |---|---|
-| The stop is given up to 2 s after the removal, or before the gateway has noticed the partition | Gateways accept that age, and a round lasts that long |
+| The stop is given up to 2 s after the removal | Gateways accept that age |
 | The cut-off side has most sites or most gateways | The same messages result if the removal is published after the stop |
 | The gateway has rebooted and has no fleet time | It cannot check the date |
 | Version 0.2.0 signed the removal | The revision has no time |
+
+No fix exists for a cut-off majority. In one history the removal is published on the other side and the stop follows; in the other, no removal is published yet.
+The majority's side receives the same messages in both. It must answer `delivered` in the second, and a delivered stop lasts.
+A later fix [dates a removal by its publication](key-removal-counts-from-publication.md).
 
 A model tester of this fix found three faults in it:
 

@@ -322,6 +322,7 @@ fn read_published_revision(connection: &ConnectionArguments) -> Result<u64> {
 
 /// Signs an empty revision at the fleet time if the newest one would apply only in a later interval, or if
 /// an unpublished forced removal is dated in another interval. The close pays its member up to that time.
+/// It does likewise for the removal of an operator key at another time.
 fn correct_revision_time(
     authority: &mut Authority,
     state: PublicationState,
@@ -342,13 +343,16 @@ fn correct_revision_time(
                 && (manifest.find_publication_time(removal_revision))
                     .is_none_or(|time| !current_intervals.contains(&schedule.get_interval(time)))
         });
+    let current_times = FleetTime(state.fleet_time.0.saturating_sub(MAX_STATUS_AGE_MS))
+        ..=FleetTime(state.fleet_time.0 + MAX_STATUS_AGE_MS);
     if has_misdated_removal
+        || authority.has_misdated_key_removal(published_revision, current_times)?
         || manifest.find_revision_before(schedule.get_end_time(latest_interval)) < revision
     {
         let first_revision = published_revision + 1;
         authority.commit_change_at(&Change::CorrectTime { first_revision }, state.fleet_time)?;
         println!(
-            "Signed revision {} at the fleet time, because an earlier one is dated in another interval.",
+            "Signed revision {} at the fleet time, because an earlier one has another time.",
             revision + 1
         );
     }

@@ -59,12 +59,20 @@ impl Signable for StopConfirmation {
     const DOMAIN: &'static str = "nexbridge stop confirmation v1\0";
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyRemoval {
+    pub key: SignerKey,
+    /// The first revision that lacks `key`.
+    pub revision: u64,
+    /// When that revision was published, or else signed. Revisions of releases up to 0.2.0 have no time.
+    pub time: Option<FleetTime>,
+}
+
 /// What a node's manifest updates show about the keys that sign and countersign orders.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct KeyHistory {
-    /// The former operator keys, each with the time of the revision that removed it. Revisions of releases
-    /// up to 0.2.0 have none.
-    pub removals: Vec<(SignerKey, Option<FleetTime>)>,
+    /// Of the former operator keys.
+    pub removals: Vec<KeyRemoval>,
     /// The time of the newest revision that may have changed the gateways or their keys.
     pub gateways_changed_at: Option<FleetTime>,
     /// Whether a neighbor has announced a revision that the node lacks.
@@ -72,11 +80,15 @@ pub struct KeyHistory {
 }
 
 impl KeyHistory {
+    pub fn find_removal(&self, key: &SignerKey) -> Option<&KeyRemoval> {
+        self.removals.iter().find(|removal| removal.key == *key)
+    }
+
     pub fn is_removed(&self, key: &SignerKey) -> bool {
-        self.removals.iter().any(|(other, _)| other == key)
+        self.find_removal(key).is_some()
     }
 
     pub fn find_removal_time(&self, key: &SignerKey) -> Option<FleetTime> {
-        self.removals.iter().find(|(other, _)| other == key)?.1
+        self.find_removal(key)?.time
     }
 }

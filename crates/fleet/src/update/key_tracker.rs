@@ -3,7 +3,8 @@
 use super::delta::ManifestUpdate;
 use crate::build::FIRST_REVISION;
 use nexbridge_types::FleetParameters;
-use nexbridge_types::stop::KeyHistory;
+use nexbridge_types::manifest::RevisionKind;
+use nexbridge_types::stop::{KeyHistory, KeyRemoval};
 
 pub(super) struct KeyTracker {
     pub history: KeyHistory,
@@ -25,10 +26,24 @@ impl KeyTracker {
         let old_keys = old.iter().flat_map(|old| &old.operator_keys);
         for key in old_keys.chain(&update.removed_operator_keys) {
             if !self.history.is_removed(key) {
-                self.history.removals.push((*key, time));
+                self.history.removals.push(KeyRemoval {
+                    key: *key,
+                    revision: new.revision,
+                    time,
+                });
             }
         }
-        (self.history.removals).retain(|(key, _)| !new.operator_keys.contains(key));
+        (self.history.removals).retain(|removal| !new.operator_keys.contains(&removal.key));
+        if let Some(RevisionKind::Publication { first_revision }) =
+            update.record.map(|record| record.kind)
+        {
+            // A removal without a time may have been published long before, by an earlier release.
+            for removal in &mut self.history.removals {
+                if removal.revision >= first_revision && removal.time.is_some() {
+                    removal.time = time;
+                }
+            }
+        }
         let mut changed_ids =
             (update.members.iter().map(|member| &member.id)).chain(&update.removed_members);
         if changed_ids.any(|id| id.is_gateway())

@@ -68,7 +68,7 @@ impl UpdateLog {
         })
     }
 
-    fn verify_update(&self, content: &[u8]) -> Result<ManifestUpdate> {
+    pub fn verify_update(&self, content: &[u8]) -> Result<ManifestUpdate> {
         let update = UPDATE
             .decode_signed::<version_1::ManifestUpdate, version_2::ManifestUpdate, _>(
                 content,

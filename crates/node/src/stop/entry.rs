@@ -2,9 +2,10 @@
 
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::{Signable, Signature};
-use nexbridge_types::stop::KeyHistory;
+use nexbridge_types::stop::{KeyHistory, KeyRemoval};
 use nexbridge_types::{FleetParameters, FleetTime, SecretKey, Signed, StopOrder};
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 
 /// What a gateway states about an order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,7 +20,15 @@ pub enum Claim {
     /// It has accepted the stop at this fleet time, while its clock was slow. Or it has accepted the stop
     /// without knowing of a release that is dated ahead, until just before this time.
     AcceptedAt(FleetTime),
+    /// It has accepted the release at this fleet time, although the release has a later date. Zero means that
+    /// it had no fleet time. The earliest claim counts, so that no gateway can end a stop with one.
+    ReleasedAt(Reverse<FleetTime>),
+    /// It had this manifest revision when it accepted the stop.
+    AcceptedUnder(u64),
 }
+
+/// The kinds of claims of which an entry keeps one, whatever the gateway.
+const SHARED_CLAIM_COUNT: usize = 5;
 
 #[derive(Serialize)]
 struct Statement<'a>(&'a StopOrder, Claim);
@@ -90,6 +99,33 @@ impl Entry {
 
     pub fn supersedes(&self, other: &Self) -> bool {
         self.get_dated_order().supersedes(&other.get_dated_order())
+    }
+
+    /// Returns when a release was given, if its date does not show that.
+    pub fn find_release_time(&self) -> Option<FleetTime> {
+        self.endorsements
+            .iter()
+            .find_map(|other| match other.claim {
+                Claim::ReleasedAt(Reverse(time)) => Some(time),
+                _ => None,
+            })
+    }
+
+    /// Whether this is a release that would end `stop`, although a gateway that accepted `stop` already knew of
+    /// the removal of the release's key.
+    pub fn ends_stop_after_removal(&self, stop: &Self, history: &KeyHistory) -> bool {
+        let order = &self.order.value;
+        let is_accepted_later = |removal: &KeyRemoval| {
+            stop.endorsements.iter().any(|other| {
+                matches!(other.claim, Claim::AcceptedUnder(revision) if revision >= removal.revision)
+            })
+        };
+        !order.state.is_stopped
+            && stop.order.value.state.is_stopped
+            && self.supersedes(stop)
+            && history
+                .find_removal(&order.operator_key)
+                .is_some_and(is_accepted_later)
     }
 
     fn count_claims(&self, claim: Claim) -> usize {
@@ -164,8 +200,7 @@ impl Entry {
 
     /// Adds the authentic endorsements of `received`, which has the same order.
     pub fn merge_endorsements(&mut self, received: &Self, parameters: &FleetParameters) {
-        // One per gateway, and one of each other kind.
-        let max_count = parameters.gateway_keys.len() + 3;
+        let max_count = parameters.gateway_keys.len() + SHARED_CLAIM_COUNT;
         let current = (received.endorsements.iter()).filter(|new| new.is_current(parameters));
         for &new in current.take(max_count) {
             self.insert_endorsement(new, parameters, |order| {

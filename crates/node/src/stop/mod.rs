@@ -18,6 +18,7 @@ use nexbridge_types::{
     ServiceOutput, Signed, StopOrder, StopState,
 };
 use register::{MAX_ORDER_COUNT, Register};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -48,6 +49,11 @@ struct State {
     /// The newest register of each neighbor with which a session has begun. It is not verified.
     peers: BTreeMap<NodeId, Vec<Entry>>,
     key_history: KeyHistory,
+    /// The stops that the removal of a key has voided in this run. A later revision may correct its time.
+    voided_stops: Vec<Entry>,
+    /// The newest order that this gateway has accepted, until it has signed its claim. The time is that of
+    /// [`Claim::ReleasedAt`].
+    accepted_order: Option<(Signed<StopOrder>, Option<FleetTime>)>,
     /// Whether an input has changed since the service last published the register.
     is_review_due: bool,
     file: DurableFile,
@@ -72,12 +78,39 @@ impl State {
         let was_held = is_held(self);
         self.merge_entries(&[order.clone().into()]);
         let is_new = !was_held && is_held(self);
+        if is_new || order.value.state.is_stopped {
+            self.accepted_order = Some((order.clone(), None));
+        }
         if !order.value.state.is_stopped {
             (self.register.undated_stop, self.register.unconfirmed_stop) = (None, None);
         } else if is_new {
-            self.register.unconfirmed_stop = Some(order.clone());
+            self.register.unconfirmed_stop = Some((order.clone(), order.value.issued_at));
         }
         is_new
+    }
+
+    /// Signs what only the gateway that accepts an order knows: its revision for a stop, and the true time for a
+    /// release that has the future date of its stop. Returns whether it has signed anything.
+    fn endorse_accepted_order(&mut self, time: Option<FleetTime>, secret: &SecretKey) -> bool {
+        let Some((order, accepted_at)) = &mut self.accepted_order else {
+            return false;
+        };
+        let accepted_at = *accepted_at.get_or_insert(time.unwrap_or_default());
+        let claim = match time {
+            _ if order.value.state.is_stopped => {
+                Some(Claim::AcceptedUnder(self.parameters.revision))
+            }
+            Some(time) => (order.value.issued_at.0 > time.0 + MAX_STOP_AGE_MS)
+                .then_some(Claim::ReleasedAt(Reverse(accepted_at))),
+            None => return false,
+        };
+        let mut entry = Entry::from(order.clone());
+        self.accepted_order = None;
+        if let Some(claim) = claim {
+            entry.endorse_order(claim, secret, &self.parameters);
+            self.merge_entries(&[entry]);
+        }
+        claim.is_some()
     }
 
     fn correct_date(&mut self, mut stop: Entry, time: FleetTime, secret: &SecretKey) {
@@ -89,7 +122,18 @@ impl State {
 
     /// Must follow a change of the keys.
     fn merge_peer_registers(&mut self) {
-        self.merge_entries(&Vec::from_iter(self.peers.values().flatten().cloned()));
+        let voided = self.register.entries.iter().filter(|entry| {
+            entry.order.value.state.is_stopped
+                && entry.is_revoked(&self.parameters, &self.key_history)
+        });
+        self.voided_stops.splice(..0, voided.cloned());
+        let current_keys = &self.parameters.operator_keys;
+        // Adding a key again revives none of its orders.
+        self.voided_stops
+            .retain(|stop| !current_keys.contains(&stop.order.value.operator_key));
+        self.voided_stops.truncate(MAX_ORDER_COUNT);
+        let entries = self.peers.values().flatten().chain(&self.voided_stops);
+        self.merge_entries(&Vec::from_iter(entries.cloned()));
     }
 }
 
@@ -107,6 +151,8 @@ impl StopHandle {
             written_order: (register.summarize_orders(), 0),
             register,
             key_history: KeyHistory::default(),
+            voided_stops: Vec::new(),
+            accepted_order: None,
             parameters,
             peers: BTreeMap::new(),
             is_review_due: true,
@@ -138,7 +184,7 @@ impl StopHandle {
     }
 
     /// Keeps older releases from ending the stop that this gateway has accepted. Must follow
-    /// [`Self::merge_undated_stop`] at once, and then be repeated. Returns whether the services
+    /// each accepted order at once, and then be repeated. Returns whether the services
     /// must be polled.
     pub(crate) fn date_stop(
         &self,
@@ -147,6 +193,7 @@ impl StopHandle {
         mut read_clocks: impl FnMut() -> ClockReading,
     ) -> bool {
         let mut state = self.lock_state();
+        let has_new_claims = state.endorse_accepted_order(established_time, secret);
         let State {
             register,
             parameters,
@@ -156,7 +203,7 @@ impl StopHandle {
             reading.get_or_insert_with(&mut read_clocks);
         }
         let Some(time) = established_time else {
-            return false;
+            return has_new_claims;
         };
         let Some((stop, reading)) = register.undated_stop.take() else {
             let was_pending = register.unconfirmed_stop.is_some();
@@ -165,11 +212,16 @@ impl StopHandle {
             }
             let has_changed = was_pending && state.register.unconfirmed_stop.is_none();
             state.is_review_due |= has_changed;
-            return has_changed;
+            return has_changed || has_new_claims;
         };
         state.is_review_due = true;
         if let Some(age_ms) = reading.and_then(|reading| read_clocks().measure_ms_since(&reading)) {
             let accepted_at = FleetTime(time.0.saturating_sub(age_ms));
+            if let Some((unconfirmed, time)) = &mut state.register.unconfirmed_stop
+                && *unconfirmed == stop
+            {
+                *time = accepted_at;
+            }
             let lag_ms = accepted_at.0.saturating_sub(stop.value.issued_at.0);
             if lag_ms > MAX_STOP_AGE_MS + age_ms / DRIFT_DIVISOR {
                 state.correct_date(stop.into(), accepted_at, secret);
@@ -236,8 +288,10 @@ pub(crate) struct StopService {
     has_current_manifest: bool,
     /// Whether such a round has counted most sites. Fewer may all have lost their disks with the gateway.
     has_reached_most_sites: bool,
-    /// Whether the round in force is such a round, so that the node would know of a published revision.
-    is_reaching_most_sites: bool,
+    /// The start of the round in force, if it is such a round. The node knows the revisions published until then.
+    reached_most_sites_at: Option<Instant>,
+    /// When this gateway first held each order of the register.
+    arrival_times: Vec<(StopOrder, Instant)>,
     /// The register as the node has last applied, sent and written it.
     published: Register,
     outputs: VecDeque<ServiceOutput>,
@@ -254,10 +308,24 @@ impl StopService {
             countersigner,
             has_current_manifest: false,
             has_reached_most_sites: false,
-            is_reaching_most_sites: false,
+            reached_most_sites_at: None,
+            arrival_times: Vec::new(),
             published,
             outputs: VecDeque::from([ServiceOutput::ApplyStop(state)]),
         }
+    }
+
+    fn record_arrival_times(&mut self, now: Instant, register: &Register) {
+        let arrivals = register.entries.iter().map(|entry| {
+            let order = entry.order.value.clone();
+            (order, self.find_arrival_time(entry).unwrap_or(now))
+        });
+        self.arrival_times = arrivals.collect();
+    }
+
+    fn find_arrival_time(&self, entry: &Entry) -> Option<Instant> {
+        let arrival = (self.arrival_times.iter()).find(|(order, _)| *order == entry.order.value);
+        Some(arrival?.1)
     }
 
     /// [`Register::prune_entries`] must precede and follow.
@@ -286,7 +354,11 @@ impl StopService {
             let is_delivered = (is_stop && entry.has_gateway_majority(parameters)
                 || entry.has_all_gateways(parameters))
                 && (self.has_reached_most_sites || signer.had_established_time);
-            if (self.is_reaching_most_sites && !state.key_history.is_incomplete || is_delivered)
+            // A round outlasts the links by seconds, so an earlier one shows nothing without a gateway majority.
+            let is_in_fleet = self.reached_most_sites_at.is_some()
+                && (self.reached_most_sites_at > self.find_arrival_time(entry)
+                    || entry.has_gateway_majority(parameters));
+            if (is_in_fleet && !state.key_history.is_incomplete || is_delivered)
                 && parameters.operator_keys.contains(&key)
                 && !state.key_history.is_removed(&key)
             {
@@ -296,11 +368,13 @@ impl StopService {
     }
 
     /// Countersigns the register, and applies, sends and stores it if it has changed.
-    fn publish_register(&mut self) {
-        let mut state = self.handle.lock_state();
-        if !state.is_review_due {
+    fn publish_register(&mut self, now: Instant) {
+        if !self.handle.lock_state().is_review_due {
             return;
         }
+        let handle = self.handle.clone();
+        let mut state = handle.lock_state();
+        self.record_arrival_times(now, &state.register);
         if let Some(signer) = &self.countersigner {
             self.endorse_entries(&mut state, signer);
             state.merge_entries(&[]);
@@ -348,7 +422,7 @@ impl Service for StopService {
         Some(Channel::Stop)
     }
 
-    fn handle_event(&mut self, _now: Instant, event: &ServiceEvent) {
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
         match event {
             &ServiceEvent::LinkUp {
                 peer,
@@ -386,19 +460,21 @@ impl Service for StopService {
                     && !state.key_history.is_incomplete;
                 let has_most_sites =
                     is_current && report.site_count > state.parameters.site_count / 2;
-                state.is_review_due |= is_current && !self.has_current_manifest
-                    || has_most_sites && !self.is_reaching_most_sites;
+                let has_later_order = (self.arrival_times.iter())
+                    .any(|(_, time)| self.reached_most_sites_at <= Some(*time));
+                state.is_review_due |=
+                    is_current && !self.has_current_manifest || has_most_sites && has_later_order;
                 self.has_current_manifest |= is_current;
                 self.has_reached_most_sites |= has_most_sites;
-                self.is_reaching_most_sites = has_most_sites;
+                self.reached_most_sites_at = has_most_sites.then(|| now - report.age);
             }
-            ServiceEvent::RoundExpired => self.is_reaching_most_sites = false,
+            ServiceEvent::RoundExpired => self.reached_most_sites_at = None,
             _ => {}
         }
     }
 
-    fn poll_output(&mut self, _now: Instant) -> Option<ServiceOutput> {
-        self.publish_register();
+    fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        self.publish_register(now);
         self.outputs.pop_front()
     }
 

@@ -15,8 +15,9 @@ pub struct Register {
     pub entries: Vec<Entry>,
     /// The newest stop that this gateway has accepted without the fleet time, and when. It is not sent.
     pub undated_stop: Option<(Signed<StopOrder>, Option<ClockReading>)>,
-    /// The newest stop that this gateway has accepted, until a gateway majority has it. It is not sent.
-    pub unconfirmed_stop: Option<Signed<StopOrder>>,
+    /// The newest stop that this gateway has accepted, and at which fleet time, until a gateway majority has it.
+    /// It is not sent.
+    pub unconfirmed_stop: Option<(Signed<StopOrder>, FleetTime)>,
 }
 
 impl Register {
@@ -38,28 +39,38 @@ impl Register {
         Some(summary)
     }
 
-    /// Returns `unconfirmed_stop` with a date that outlasts its successors, if all of them are releases that are
-    /// dated well after both `time` and the stop. Such a date is that of another stop from a fast clock,
-    /// and shows no order. The release of this stop has this stop's date, or a date that is not in the future.
+    /// Returns `unconfirmed_stop` with a date that outlasts its successors, if all of them are releases that
+    /// follow it only by the date of another stop from a fast clock. Without a gateway's claim of when a release
+    /// was given, only a date after `time` shows that.
     pub fn take_lost_stop(
         &mut self,
         time: FleetTime,
         parameters: &FleetParameters,
     ) -> Option<(Entry, FleetTime)> {
-        let stop = self.unconfirmed_stop.as_ref()?;
+        let (stop, accepted_at) = self.unconfirmed_stop.as_ref()?;
         let held = (self.entries.iter()).find(|entry| entry.order.value == stop.value);
         let entry = held.cloned().unwrap_or_else(|| stop.clone().into());
-        let successors = Vec::from_iter(self.find_successors(&entry).map(Entry::get_dated_order));
+        let successors = Vec::from_iter(self.find_successors(&entry));
         if held.is_some() && successors.is_empty() && !entry.has_gateway_majority(parameters) {
             return None;
         }
+        let is_after = |order: &StopOrder, time: FleetTime| {
+            order.issued_at.0 > time.0.saturating_add(MAX_STOP_AGE_MS)
+        };
+        let is_lost = successors.iter().all(|successor| {
+            let order = &successor.order.value;
+            // The release of this very stop may have its date.
+            !order.state.is_stopped
+                && is_after(order, entry.get_dated_order().issued_at)
+                && (successor.find_release_time())
+                    .map_or(is_after(order, time), |time| time <= *accepted_at)
+        });
+        let dates = successors
+            .iter()
+            .map(|successor| successor.order.value.issued_at);
+        let latest = dates.max().filter(|_| is_lost);
         self.unconfirmed_stop = None;
-        let latest_ms =
-            (time.max(entry.get_dated_order().issued_at).0).saturating_add(MAX_STOP_AGE_MS);
-        let is_lost = (successors.iter())
-            .all(|order| !order.state.is_stopped && order.issued_at.0 > latest_ms);
-        let time = successors.iter().map(|order| order.issued_at).max()?;
-        is_lost.then_some((entry, FleetTime(time.0.saturating_add(1))))
+        Some((entry, FleetTime(latest?.0.saturating_add(1))))
     }
 
     /// Adds the authentic parts of `received`. [`Self::prune_entries`] must follow.
@@ -102,6 +113,10 @@ impl Register {
             let ends_stop = !order.state.is_stopped
                 && authorized_stops.iter().any(|stop| order.supersedes(stop));
             entry.is_authorized(parameters) || entry.has_gateway_majority(parameters) && !ends_stop
+        });
+        let authorized = self.entries.clone();
+        self.entries.retain(|entry| {
+            !(authorized.iter()).any(|stop| entry.ends_stop_after_removal(stop, history))
         });
         let valid = self.clone();
         // An order returns to force if the removal of a key voids all of its successors.

@@ -2,6 +2,7 @@
 
 use super::*;
 use nexbridge_types::keys::SignerKey;
+use nexbridge_types::stop::KeyRemoval;
 use nexbridge_types::{Member, Nameplate, NodeManifest, RoundReport};
 use std::time::Duration;
 use tempfile::TempDir;
@@ -10,6 +11,7 @@ const FIRST: SecretKey = SecretKey::from_bytes([10; 32]);
 const SECOND: SecretKey = SecretKey::from_bytes([11; 32]);
 /// When a revision removes `SECOND`.
 const REMOVAL_TIME_MS: u64 = 100;
+const REMOVAL_REVISION: u64 = 5;
 const SITE: usize = 3;
 const ALL: [usize; 4] = [0, 1, 2, SITE];
 
@@ -40,7 +42,11 @@ fn build_parameters(operators: &[SecretKey]) -> FleetParameters {
 
 fn build_history(removed_at_ms: Option<u64>, gateways_changed_at_ms: Option<u64>) -> KeyHistory {
     KeyHistory {
-        removals: vec![(get_key(&SECOND), removed_at_ms.map(FleetTime))],
+        removals: vec![KeyRemoval {
+            key: get_key(&SECOND),
+            revision: REMOVAL_REVISION,
+            time: removed_at_ms.map(FleetTime),
+        }],
         gateways_changed_at: gateways_changed_at_ms.map(FleetTime),
         is_incomplete: false,
     }
@@ -98,7 +104,8 @@ impl Host {
         let keys = FIRST.derive_public_keys();
         let members = ALL.map(|index| Member::new(get_id(index), keys, None, Nameplate::default()));
         let mut history = build_history(self.removed_at_ms, None);
-        (history.removals).retain(|(key, _)| !operators.iter().any(|other| get_key(other) == *key));
+        (history.removals)
+            .retain(|removal| !operators.iter().any(|other| get_key(other) == removal.key));
         self.handle_event(ServiceEvent::OperatorKeyHistory(history));
         self.handle_event(ServiceEvent::ManifestChanged(Box::new(NodeManifest {
             parameters: build_parameters(operators),
@@ -110,6 +117,16 @@ impl Host {
             site_count: 1,
             ..RoundReport::default()
         }));
+    }
+
+    /// Joins a round with most sites that starts after all earlier events.
+    fn join_later_round(&mut self) {
+        let report = RoundReport {
+            is_manifest_current: true,
+            site_count: 1,
+            ..RoundReport::default()
+        };
+        (self.service).handle_event(Instant(1), &ServiceEvent::Round(report));
     }
 
     fn submit_order(&self, order: Signed<StopOrder>) {
@@ -477,6 +494,10 @@ fn stop_outlasts_a_removal_that_was_signed_before_it_and_published_after_it() {
             mesh.expire_rounds(component);
         }
         mesh.submit_order(component, sign_order(&SECOND, true, 1, REMOVAL_TIME_MS + 1));
+        if has_most_sites {
+            mesh.0[0].join_later_round();
+            mesh.exchange_messages(component);
+        }
         mesh.update_manifests(component, &[FIRST]);
         mesh.0[2].update_manifest(&[FIRST]);
         mesh.connect_hosts(&ALL);
@@ -587,9 +608,20 @@ fn emptied_gateway_that_is_catching_up_certifies_no_release() {
     assert!(!host.service.published.entries[0].is_certified);
 }
 
-/// A known issue: until its round ends, the gateway cannot tell this from a removal that is not published yet.
+/// A known issue: the stop is delivered there, as it would be if the removal were not published yet.
 #[test]
 #[should_panic(expected = "[true, true, true, true]")]
+fn removed_key_stops_nothing_through_a_gateway_majority_that_has_missed_the_removal() {
+    let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    mesh.expire_rounds(&[0, 1]);
+    mesh.update_manifests(&[2, SITE], &[FIRST]);
+    mesh.submit_order(&[0, 1], sign_order(&SECOND, true, 1, REMOVAL_TIME_MS + 1));
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(false);
+}
+
+#[test]
 fn removed_key_stops_nothing_through_a_gateway_that_has_not_noticed_its_partition() {
     let mut mesh = Mesh::start(&[FIRST, SECOND]);
     mesh.update_manifests(&ALL[1..], &[FIRST]);
@@ -614,10 +646,32 @@ fn release_ends_an_earlier_stop_at_an_isolated_gateway_with_a_fast_clock() {
     mesh.assert_stopped(false);
 }
 
-/// A known issue: the removal has no time, so the attestation may be that of a release from before it.
+#[test]
+fn removed_key_releases_no_stop_that_was_accepted_after_its_removal() {
+    let histories = [
+        build_history(None, None),
+        build_history(Some(REMOVAL_TIME_MS), Some(200)),
+    ];
+    for (revision, expected_sequence) in [(REMOVAL_REVISION, 1), (REMOVAL_REVISION - 1, 2)] {
+        let host = Host::start(1, &[FIRST], None);
+        let handle = &host.service.handle;
+        handle.lock_state().parameters.revision = revision;
+        host.submit_order(sign_order(&FIRST, true, 1, 1));
+        handle.date_stop(None, &build_gateway_secret(1), || build_reading(0));
+        let stop = handle.lock_state().register.entries[0].clone();
+        let release = build_entry(sign_order(&SECOND, false, 2, 2), 1, 1);
+        for history in &histories {
+            let sequence = compute_sequence(&[stop.clone(), release.clone()], 3, history);
+            assert_eq!(sequence, expected_sequence);
+        }
+    }
+}
+
+/// A known issue: the stop precedes the removal, which has no time. An honest gateway that alone has stored a
+/// release under that version sends the same attestation.
 #[test]
 #[should_panic(expected = "the release has ended the stop")]
-fn one_gateway_and_a_key_that_release_0_2_0_has_removed_release_nothing() {
+fn one_gateway_and_a_key_that_release_0_2_0_has_removed_release_no_earlier_stop() {
     let entries = [
         build_entry(sign_order(&FIRST, true, 1, 1), 3, 3),
         build_entry(sign_order(&SECOND, false, 2, 2), 1, 1),
@@ -685,19 +739,29 @@ fn reboot_with_an_earlier_wall_clock_revives_no_released_stop() {
     mesh.assert_stopped(false);
 }
 
-/// A known issue: once the fleet time has passed the release's date, nothing shows that the date was wrong.
+/// The release has the date 900 s of a stop from a fast clock. Gateway 0 accepts another stop at 20 s.
 #[test]
-#[should_panic(expected = "left: [false, false, false, false]")]
-fn isolated_stop_outlasts_an_older_release_whose_future_date_has_passed() {
-    let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
-    mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 900, 900_000));
-    mesh.submit_order(&[0], sign_order(&FIRST, true, 20, 20_000));
-    let handle = mesh.0[0].service.handle.clone();
-    handle.date_stop(Some(FleetTime(20_000)), &secret, || build_reading(20_000));
-    mesh.connect_hosts(&ALL);
-    handle.date_stop(Some(FleetTime(910_000)), &secret, || build_reading(910_000));
-    mesh.exchange_messages(&ALL);
-    mesh.assert_stopped(true);
+fn isolated_stop_outlasts_exactly_the_older_releases_whether_or_not_their_future_date_has_passed() {
+    for (released_at_ms, is_stopped) in [(Some(15_000), true), (None, true), (Some(25_000), false)]
+    {
+        for connected_at_ms in [30_000, 910_000] {
+            let mut mesh = Mesh::start(&[FIRST]);
+            let date_stop = |mesh: &Mesh, index: usize, time_ms: Option<u64>| {
+                let (handle, secret) = (&mesh.0[index].service.handle, build_gateway_secret(index));
+                handle.date_stop(time_ms.map(FleetTime), &secret, || build_reading(0));
+            };
+            mesh.0[1].submit_order(sign_order(&FIRST, false, 900, 900_000));
+            date_stop(&mesh, 1, released_at_ms);
+            date_stop(&mesh, 1, Some(28_000));
+            mesh.exchange_messages(&ALL[1..]);
+            mesh.submit_order(&[0], sign_order(&FIRST, true, 20, 20_000));
+            date_stop(&mesh, 0, Some(20_000));
+            mesh.connect_hosts(&ALL);
+            date_stop(&mesh, 0, Some(connected_at_ms));
+            mesh.exchange_messages(&ALL);
+            mesh.assert_stopped(is_stopped);
+        }
+    }
 }
 
 /// Gateway 0 has no fleet time, and accepts a stop at `stop_wall_time_ms`. The others have a release at 50 s.
@@ -735,16 +799,46 @@ fn clock_step_in_a_second_reboot_loses_no_stop() {
     run_stop_across_reboot(10_000, 5_000).assert_stopped(true);
 }
 
-/// A known issue: the removal precedes the stop, but is signed with a clock that is an hour fast.
+/// The removal is signed before the stop, and the next revision records its publication.
 #[test]
-#[should_panic(expected = "left: [true, true, true, true]")]
-fn removal_that_is_signed_with_a_fast_clock_voids_a_later_stop() {
+fn isolated_stop_outlasts_a_removal_exactly_if_that_is_published_after_it() {
+    for (signed_at_ms, published_at_ms, is_stopped) in [(100, 300, true), (3_600_000, 100, false)] {
+        let mut mesh = Mesh::start(&[FIRST, SECOND]);
+        mesh.expire_rounds(&[0]);
+        mesh.submit_order(&[0], sign_order(&SECOND, true, 1, 200));
+        for indexes in [&ALL[1..], &[0]] {
+            for time_ms in [signed_at_ms, published_at_ms] {
+                (mesh.0.iter_mut()).for_each(|host| host.removed_at_ms = Some(time_ms));
+                mesh.update_manifests(indexes, &[FIRST]);
+            }
+        }
+        mesh.connect_hosts(&ALL);
+        mesh.assert_stopped(is_stopped);
+    }
+}
+
+#[test]
+fn adding_a_key_again_revives_none_of_its_voided_stops() {
     let mut mesh = Mesh::start(&[FIRST, SECOND]);
-    (mesh.0.iter_mut()).for_each(|host| host.removed_at_ms = Some(REMOVAL_TIME_MS + 3_600_000));
-    mesh.expire_rounds(&[0]);
-    mesh.update_manifests(&ALL[1..], &[FIRST]);
-    mesh.submit_order(&[0], sign_order(&SECOND, true, 1, REMOVAL_TIME_MS + 60_000));
-    mesh.connect_hosts(&ALL);
+    mesh.submit_order(&[0], sign_order(&SECOND, true, 1, REMOVAL_TIME_MS + 1));
     mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.update_manifests(&ALL, &[FIRST, SECOND]);
+    mesh.assert_stopped(false);
+}
+
+#[test]
+fn release_under_a_provisional_time_ends_the_copy_of_its_stop_at_an_isolated_gateway() {
+    let mut mesh = Mesh::start(&[FIRST]);
+    for component in [&ALL[..1], &ALL[1..]] {
+        mesh.submit_order(component, sign_order(&FIRST, true, 20, 20_000));
+    }
+    mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 30, 30_000));
+    for time in [None, Some(FleetTime(40_000))] {
+        for index in [1, 0] {
+            let handle = &mesh.0[index].service.handle;
+            handle.date_stop(time, &build_gateway_secret(index), || build_reading(0));
+            mesh.connect_hosts(&ALL);
+        }
+    }
     mesh.assert_stopped(false);
 }
