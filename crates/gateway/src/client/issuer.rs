@@ -76,6 +76,12 @@ pub(super) struct Issuer {
     pub oldest_held_command: u64,
 }
 
+/// Returns the lowest sequence of a command that follows the one with `sequence`. It loses to every other such
+/// command, so it overrides none that the client has not heard of.
+pub(super) fn compute_next_sequence(sequence: u64) -> u64 {
+    sequence.saturating_add(SEQUENCE_STRIDE)
+}
+
 /// Returns a sequence above `sequence`, for a command that has lost against others `loss_count` times.
 pub(super) fn advance_sequence(sequence: u64, loss_count: u32) -> u64 {
     let stride = SEQUENCE_STRIDE * STRIDE_GROWTH.pow(loss_count.min(MAX_STRIDE_EXPONENT));
@@ -107,7 +113,7 @@ impl Issuer {
 
     /// Returns the lowest sequence that follows this client's own commands.
     pub fn get_min_sequence(&self) -> u64 {
-        self.own_sequence.saturating_add(SEQUENCE_STRIDE)
+        compute_next_sequence(self.own_sequence)
     }
 
     /// Of this client's commands and those that gateways have reported.
@@ -127,7 +133,7 @@ impl Issuer {
             .reported_given_at_us
             .is_some_and(|time_us| time_us < given_at_us)
         {
-            advance_sequence(self.reported_sequence, 0).max(given_at_us)
+            compute_next_sequence(self.reported_sequence).max(given_at_us)
         } else {
             given_at_us
         }

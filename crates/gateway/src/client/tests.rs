@@ -1,7 +1,9 @@
 //! The command path against scripted gateways.
 
+use super::issuer::Command;
 use super::*;
 use crate::api::{Acknowledgement, RefusalCode, SetpointRequest, StopRequest};
+use crate::view::SEQUENCE_STRIDE;
 use axum::Json;
 use axum::routing::{get, post};
 use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest};
@@ -474,26 +476,34 @@ fn retry_outranks_no_command_that_was_given_during_a_slow_reply() {
     );
 }
 
-/// Returns by how many milliseconds a setpoint that has waited `delay_ms` for a status reply is dated late.
-fn measure_date_error_ms(sequence_lead_ms: u64, delay_ms: u64) -> u64 {
-    let runtime = Runtime::new().unwrap();
-    let (operator, requests) = start_gateways(&runtime, &[ACCEPT]);
+/// Gives `operator` a status reply that has taken `delay_ms`. Returns when it was requested, and its highest sequence.
+fn receive_slow_status(
+    operator: &OperatorClient,
+    sequence_lead_ms: u64,
+    delay_ms: u64,
+) -> (Instant, u64) {
     let now = read_clock();
-    let (given_at, duration) = (
-        now - Duration::from_millis(delay_ms),
-        Duration::from_secs(5),
-    );
+    let given_at = now - Duration::from_millis(delay_ms);
     let status = Status {
         fleet_id: hex::encode(build_manifest(1).parameters.fleet_id),
         fleet_time_ms: given_at.0 / 1000 + delay_ms / 2,
         holds_command: true,
         highest_sequence: now.0 + sequence_lead_ms * 1000 - 5_000_000,
+        highest_sequence_time_ms: Some(0),
         ..Status::default()
     };
-    (operator
+    let status = operator
         .lock_issuer()
-        .handle_status(0, given_at..now, Ok(status)))
-    .unwrap();
+        .handle_status(0, given_at..now, Ok(status));
+    (given_at, status.unwrap().highest_sequence)
+}
+
+/// Returns by how many milliseconds a setpoint that has waited `delay_ms` for a status reply is dated late.
+fn measure_date_error_ms(sequence_lead_ms: u64, delay_ms: u64) -> u64 {
+    let runtime = Runtime::new().unwrap();
+    let (operator, requests) = start_gateways(&runtime, &[ACCEPT]);
+    let (given_at, _) = receive_slow_status(&operator, sequence_lead_ms, delay_ms);
+    let duration = Duration::from_secs(5);
     let mut hold = operator.start_delayed_hold(Power(3), duration, given_at);
     hold.submission.wait_for_all_replies();
     let request = requests.lock().unwrap()[0].clone();
@@ -508,10 +518,28 @@ fn delayed_setpoint_has_the_date_of_its_command_while_sequences_are_ahead() {
     assert!(measure_date_error_ms(0, 400) >= 400);
 }
 
-/// A known issue: with the date of its command, the setpoint would arrive too old for the gateways.
+/// Its date cannot order it, so its sequence must be the lowest that any other client's command can have.
 #[test]
-#[should_panic(expected = "dated over 0.2 s late")]
-fn setpoint_after_a_very_slow_status_reply_has_the_date_of_its_command() {
-    let error_ms = measure_date_error_ms(3_600_000, 1_600);
-    assert!(error_ms <= 200, "it is dated over 0.2 s late");
+fn command_after_a_very_slow_status_reply_outranks_no_command_that_the_reply_omits() {
+    let runtime = Runtime::new().unwrap();
+    let setpoint = Command::Setpoint {
+        power: Power(3),
+        expires_at: read_clock() + LIFETIME,
+    };
+    for (command, delay_ms) in [
+        (setpoint, 1_600),
+        (setpoint, 2_400),
+        (Command::Release, 400),
+    ] {
+        let (operator, _) = start_gateways(&runtime, &[ACCEPT]);
+        let (given_at, highest_sequence) = receive_slow_status(&operator, 3_600_000, delay_ms);
+        let receipt = operator
+            .start_command(command, given_at, false)
+            .get_receipt();
+        assert_eq!(
+            receipt.sequence - highest_sequence,
+            SEQUENCE_STRIDE,
+            "{command:?}"
+        );
+    }
 }

@@ -2,7 +2,7 @@
 
 use super::issuer::{
     CONCURRENCY_WINDOW_US, Command, Correction, Issuer, SignedRequest, advance_sequence,
-    build_sample,
+    build_sample, compute_next_sequence,
 };
 use super::{ClientError, Endpoint, Outcome, Receipt, send_request, spawn_requests};
 use crate::api::{Acknowledgement, RefusalCode, Status};
@@ -212,9 +212,30 @@ impl Transmission {
             _ => clock.compute_min_time_us(self.origin.given_at),
         };
         let previous_sequence = self.receipts.borrow().sequence;
-        let overtake = |loss_count| advance_sequence(issuer.get_highest_sequence(), loss_count);
         let (may_overtake, now_us) = (self.may_overtake(now, &issuer), clock.estimate_time_us(now));
         let has_sequence_lead = issuer.get_highest_sequence() > now_us + CONCURRENCY_WINDOW_US;
+        // While sequences are ahead, gateways order setpoints by their dates. A setpoint with a new sequence
+        // therefore has the date of its command, unless it would arrive older than `MAX_COMMAND_AGE`.
+        let is_backdated = matches!(self.command, Command::Setpoint { .. })
+            && has_sequence_lead
+            && may_overtake
+            && (previous_sequence == 0 || loss_count.is_some());
+        let window = Duration::from_micros(CONCURRENCY_WINDOW_US);
+        let issued_at = if is_backdated {
+            let margin = clock.get_uncertainty() + window;
+            (self.origin.given_at).max(now - MAX_COMMAND_AGE.saturating_sub(margin))
+        } else {
+            now
+        };
+        let is_dated_late = match self.command {
+            Command::Setpoint { .. } => issued_at > self.origin.given_at,
+            Command::Release => issued_at > self.origin.given_at + window,
+            Command::Stop => false,
+        };
+        let overtake = |loss_count| match issuer.get_highest_sequence() {
+            highest if has_sequence_lead && is_dated_late => compute_next_sequence(highest),
+            highest => advance_sequence(highest, loss_count),
+        };
         let sequence = match (previous_sequence, loss_count, may_overtake) {
             (0, _, true) => overtake(0).max(given_at_us),
             (0, _, false) => self
@@ -233,18 +254,6 @@ impl Transmission {
             _ => previous_sequence.saturating_add(1),
         };
         (self.receipts).send_modify(|receipt| receipt.sequence = sequence);
-        // While sequences are ahead, gateways order setpoints by their dates. A setpoint with a new sequence
-        // therefore has the date of its command, unless it would arrive older than `MAX_COMMAND_AGE`.
-        let is_backdated = matches!(self.command, Command::Setpoint { .. })
-            && has_sequence_lead
-            && may_overtake
-            && (previous_sequence == 0 || loss_count.is_some());
-        let issued_at = if is_backdated {
-            let margin = clock.get_uncertainty() + Duration::from_micros(CONCURRENCY_WINDOW_US);
-            (self.origin.given_at).max(now - MAX_COMMAND_AGE.saturating_sub(margin))
-        } else {
-            now
-        };
         Ok(issuer.sign_command(issued_at, clock, self.command, sequence))
     }
 

@@ -96,8 +96,9 @@ impl Admission {
     pub fn record_command(&mut self, sequence: u64, issued_at: FleetTime, time: FleetTime) {
         let (previous_sequence, previous_time) = self.newest_command;
         if sequence == self.get_highest_sequence() {
+            // The stride of a new command may count from before the latest renewals.
             let is_renewal = (sequence.checked_sub(previous_sequence))
-                .is_some_and(|step| step < SEQUENCE_STRIDE);
+                .is_some_and(|step| step < SEQUENCE_STRIDE / 2);
             let given_at = previous_time
                 .filter(|_| is_renewal)
                 .unwrap_or(issued_at.min(time));
@@ -457,7 +458,7 @@ mod tests {
         for (sequence, issued_at_ms, expected_ms) in [
             (5_000, 10, 10),
             (5_001, 20, 10),
-            (6_001, 30, 30),
+            (6_000, 30, 30),
             (9_000, TIME.0 * 2, TIME.0),
         ] {
             admission.update_watermark(
