@@ -1,10 +1,10 @@
 //! The command path under contention and faults, the stop, and the history.
 
-use crate::harness::{TestFleet, assert_contains, wait_until};
+use crate::harness::{TestFleet, assert_contains, send_signal, wait_until};
 use nexbridge_gateway::api::Status;
 use std::fs::{self, File};
-use std::io::Write;
-use std::process::Stdio;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, Stdio};
 use std::time::Duration;
 
 fn is_idle(status: &Status) -> bool {
@@ -60,45 +60,96 @@ fn stop_ends_balancing_outranks_clients_and_outlasts_a_restart_without_disks() {
     fleet.wait_for_power(1_000_000);
 }
 
-/// Returns whether the command is delivered. One that has stalled for the 0.2 s of concurrency must lose to the
+/// Returns whether the command is delivered. Only one that has stalled for the 0.2 s of concurrency may lose to the
 /// newer ones. A stalled status reply counts twice, because it also makes the command's time an early estimate.
 fn send_single_command(fleet: &TestFleet) -> bool {
+    let mut command = fleet.build_command("setpoint 0MW --once");
+    let mut client = command.stdout(Stdio::piped()).spawn().unwrap();
     let start = std::time::Instant::now();
-    let output = fleet.build_command("setpoint 0MW --once").output().unwrap();
+    let answer = read_answer(&mut client);
     let is_superseded = start.elapsed() >= Duration::from_millis(100)
-        && String::from_utf8_lossy(&output.stdout).contains("does not exceed");
-    assert!(output.status.success() || is_superseded, "{output:?}");
-    output.status.success()
+        && answer.starts_with("0 W: REFUSED")
+        && answer.contains("does not exceed");
+    let is_delivered = answer.contains(": delivered");
+    assert!(is_delivered || is_superseded, "{answer}");
+    assert_eq!(client.wait().unwrap().success(), is_delivered);
+    is_delivered
+}
+
+/// Returns the next line of the client's output, and may discard what follows it.
+fn read_answer(client: &mut Child) -> String {
+    let mut answer = String::new();
+    (BufReader::new(client.stdout.as_mut().unwrap()).read_line(&mut answer)).unwrap();
+    answer
+}
+
+/// Writes a line of 2 MW to a paused client, and resumes it once a newer command has been delivered.
+fn send_stalled_command(fleet: &TestFleet) {
+    let mut command = fleet.build_command("setpoint - --hold 1min");
+    let mut client = command
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut input = client.stdin.take().unwrap();
+    writeln!(input, "3MW").unwrap();
+    read_answer(&mut client);
+    send_signal("STOP", client.id());
+    // The signal is asynchronous.
+    wait_until("the client is paused", || {
+        let threads = fs::read_dir(format!("/proc/{}/task", client.id())).unwrap();
+        (threads.flatten()).all(|thread| {
+            fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| stat.contains(") T "))
+        })
+    });
+    writeln!(input, "2MW").unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    wait_until("a newer command is delivered", || {
+        let output = fleet.build_command("setpoint 4MW --once").output();
+        output.unwrap().status.success()
+    });
+    send_signal("CONT", client.id());
+    drop(input);
+    let output = client.wait_with_output().unwrap();
+    assert_contains(&String::from_utf8_lossy(&output.stdout), &["2 MW: REFUSED"]);
 }
 
 #[test]
 fn single_command_is_delivered_while_two_clients_stream() {
     let fleet = TestFleet::create(5, "");
     fleet.run("fleet up");
-    let mut streams = [(); 2].map(|()| {
+    let mut streams = ["1MW", "-1MW"].map(|power| {
+        let path = fleet.get_path(&format!("stream{power}.log"));
         let mut command = fleet.build_command("setpoint - --hold 1");
         command
             .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .spawn()
-            .unwrap()
+            .stdout(File::create(&path).unwrap());
+        (power, path, command.spawn().unwrap())
     });
-    std::thread::scope(|scope| {
-        let commands = scope.spawn(|| (0..40).filter(|_| !send_single_command(&fleet)).count());
+    let delivered_count = std::thread::scope(|scope| {
+        let commands = scope.spawn(|| {
+            send_stalled_command(&fleet);
+            (0..40).filter(|_| send_single_command(&fleet)).count()
+        });
         while !commands.is_finished() {
-            for stream in &mut streams {
-                writeln!(stream.stdin.as_mut().unwrap(), "1MW").unwrap();
+            for (power, _, stream) in &mut streams {
+                writeln!(stream.stdin.as_mut().unwrap(), "{power}").unwrap();
             }
             std::thread::sleep(Duration::from_millis(25));
         }
-        let stalled_count = commands.join().unwrap();
-        assert!(
-            stalled_count <= 4,
-            "{stalled_count} of 40 commands have lost"
-        );
+        commands.join().unwrap()
     });
-    for mut stream in streams {
-        stream.wait().unwrap();
+    assert!(
+        delivered_count >= 36,
+        "{delivered_count} of 40 commands are delivered"
+    );
+    for (_, path, mut stream) in streams {
+        // The other stream may have superseded its last line.
+        assert!(matches!(stream.wait().unwrap().code(), Some(0 | 1)));
+        let output = fs::read_to_string(path).unwrap();
+        let [delivered_count, refused_count, unknown_count] =
+            [": delivered", "REFUSED", "UNKNOWN"].map(|outcome| output.matches(outcome).count());
+        assert!(delivered_count > refused_count + unknown_count, "{output}");
     }
 }
 
