@@ -9,4 +9,4 @@
 - **Conflict.** A stall of under 1.5 s can give the same tag and N(R) as a slow clock. The case without a fault wins, so such a setpoint can override one that is
   up to 1.5 s newer (`briefly_stalled_setpoint_is_dated_within_the_concurrency_window`).
 - **Cost.** If a master's clock is over 0.2 s slow and it also reads over 1 s late, its setpoint counts as stalled, like one without a tag.
-- **Remains.** A clock that is fast by the whole stall gives a current tag (`stalled_setpoint_of_a_master_with_a_fast_clock_is_dated_before_a_newer_one`).
+- **Remains.** A clock that is fast by the whole stall gives a current tag. [A later fix](stalled-setpoint-of-unknown-age.md) leaves both cases only for the first tag of a connection.

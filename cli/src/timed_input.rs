@@ -1,5 +1,6 @@
 //! Tells when the bytes of a pipe were written, which may be long before a paused process reads them.
 
+use nexbridge_gateway::view::CONCURRENCY_WINDOW_MS;
 use nexbridge_types::Instant;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::io::{self, Read};
@@ -8,10 +9,11 @@ use std::time::Duration;
 
 const POLL_TIMEOUT: Timespec = Timespec {
     tv_sec: 0,
-    tv_nsec: 100_000_000,
+    tv_nsec: 50_000_000,
 };
-/// A longer time between two polls means that the process was paused or its machine suspended.
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A longer time between two polls means that the process was paused or its machine suspended. A shorter
+/// pause changes no order, because commands that are so close are concurrent.
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(CONCURRENCY_WINDOW_MS);
 
 pub struct TimedInput<F> {
     input: F,
@@ -72,10 +74,11 @@ mod tests {
         let read_clock = || Instant(TIME_MS.load(Ordering::Relaxed) * 1000);
         let mut input = BufReader::with_capacity(3, TimedInput::new(reader, read_clock));
         for (time_ms, text, expected_line, expected_ms) in [
-            (500, "1MW\n", "1MW\n", 500),
-            (25_000, "2MW\n3MW\n", "2MW\n", 500),
-            (25_001, "4MW\n", "3MW\n", 500),
+            (100, "1MW\n", "1MW\n", 100),
+            (25_000, "2MW\n3MW\n", "2MW\n", 100),
+            (25_001, "4MW\n", "3MW\n", 100),
             (25_002, "", "4MW\n", 25_002),
+            (25_500, "5MW\n", "5MW\n", 25_002),
         ] {
             TIME_MS.store(time_ms, Ordering::Relaxed);
             writer.write_all(text.as_bytes()).unwrap();

@@ -2,7 +2,7 @@
 
 use super::asdu::{Asdu, cause};
 use super::link::Link;
-use super::order::{Arrival, MAX_FRAME_DELAY};
+use super::order::{Arrival, Pause};
 use super::points::{Point, encode_points};
 use super::session::{Action, Command, Session};
 use super::{MAX_PAUSE, Station, TICK_PERIOD};
@@ -44,8 +44,7 @@ pub(super) async fn serve_connection(
     let mut sent_points: (u64, Vec<Point>) = (0, Vec::new());
     let mut buffer = [0; 2048];
     let (mut active_at, mut ages_updated_at) = (accepted_at, accepted_at);
-    // A command that is read right after a pause may have waited since its start.
-    let mut newest_pause = Instant(0)..Instant(0);
+    let mut newest_pause = Pause::default();
     loop {
         let mut received_length = 0;
         tokio::select! {
@@ -60,9 +59,7 @@ pub(super) async fn serve_connection(
         let now = read_clock();
         let pause = now - std::mem::replace(&mut active_at, now);
         ensure!(pause <= MAX_PAUSE, "the station was paused for {pause:.1?}");
-        if pause > MAX_FRAME_DELAY {
-            newest_pause = now - pause..now;
-        }
+        let waiting_since = newest_pause.record_interval(now - pause..now);
 
         let snapshot = snapshots.borrow_and_update().clone();
         for asdu in link.handle_bytes(now, &buffer[..received_length])? {
@@ -70,11 +67,8 @@ pub(super) async fn serve_connection(
                 Asdu::decode(&asdu.bytes).context("an ASDU is shorter than its header")?;
             let wall_time_ms = read_wall_clock(None).0 as i64;
             session.stall = now - asdu.unacknowledged_since.unwrap_or(now);
-            let mut given_at = if now - newest_pause.end < TICK_PERIOD {
-                newest_pause.start
-            } else {
-                now
-            };
+            session.max_delay = now - asdu.acknowledged_until.unwrap_or(accepted_at);
+            let mut given_at = waiting_since;
             let mut hold = station.options.hold;
             let is_execution = session.is_execution(&request);
             let mut action =

@@ -30,7 +30,8 @@ use tokio::sync::watch;
 
 const MAX_CONNECTION_COUNT: i64 = 16;
 const POLL_PERIOD: Duration = Duration::from_millis(500);
-const TICK_PERIOD: Duration = Duration::from_millis(250);
+/// Below the concurrency window, so that a connection notices every longer pause of the process.
+const TICK_PERIOD: Duration = Duration::from_millis(100);
 /// After a longer pause of the process, the commands in its sockets are of unknown age.
 const MAX_PAUSE: Duration = Duration::from_secs(3);
 

@@ -1,12 +1,16 @@
 //! Keeps a setpoint that was delayed on one connection from overriding a newer one of another. It has no I/O.
 
+use super::TICK_PERIOD;
 use crate::view::CONCURRENCY_WINDOW_MS;
 use nexbridge_types::Instant;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 /// A master has processed a frame this long after it was sent, unless the connection has stalled.
 pub(super) const MAX_FRAME_DELAY: Duration = Duration::from_secs(1);
+/// The clocks of a master and the station drift apart by less than 1 part in this.
+const DRIFT_DIVISOR: i64 = 5_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct TimeTag {
@@ -14,6 +18,52 @@ pub(super) struct TimeTag {
     pub time_ms: i64,
     /// The same time on the station's clock, but not after the command's arrival.
     pub given_at: Instant,
+    /// By how much the command was slower than the earlier ones of its connection, whatever the clock's offset.
+    pub excess_delay: Duration,
+}
+
+/// Compares the time tags of one connection with their arrivals.
+#[derive(Default)]
+pub(super) struct DelayEstimator {
+    /// The tag and the arrival of the frame with the least delay.
+    reference: Option<(i64, Instant)>,
+}
+
+impl DelayEstimator {
+    /// Returns the excess delay of a frame with the tag `time_ms` that arrives `now`. One above `max_delay` shows
+    /// that the master's clock has stepped back.
+    pub fn measure_delay(&mut self, now: Instant, time_ms: i64, max_delay: Duration) -> Duration {
+        let delay = self.reference.and_then(|(reference_ms, received_at)| {
+            let elapsed_ms = (now - received_at).as_millis() as i64;
+            let delay_ms = reference_ms + elapsed_ms - elapsed_ms / DRIFT_DIVISOR - time_ms;
+            Some(Duration::from_millis(delay_ms.try_into().ok()?))
+                .filter(|delay| *delay <= max_delay)
+        });
+        if delay.is_none() {
+            self.reference = Some((time_ms, now));
+        }
+        delay.unwrap_or_default()
+    }
+}
+
+/// The newest period in which the station has not read a connection.
+#[derive(Default)]
+pub(super) struct Pause(Range<Instant>);
+
+impl Pause {
+    /// Takes the time between two reads. Returns since when the bytes of the second may have waited.
+    pub fn record_interval(&mut self, interval: Range<Instant>) -> Instant {
+        let now = interval.end;
+        if now - interval.start > Duration::from_millis(CONCURRENCY_WINDOW_MS) {
+            self.0 = interval;
+        }
+        // The timer may fire before the socket is reported as readable.
+        if now - self.0.end < TICK_PERIOD {
+            self.0.start
+        } else {
+            now
+        }
+    }
 }
 
 /// What the station knows about when a master sent a setpoint.
@@ -30,20 +80,31 @@ pub(super) struct Arrival {
 }
 
 impl Arrival {
-    /// Returns when the setpoint was given. It is backdated only if its N(R) shows a stall, because a tag alone
-    /// may be that of a slow clock. The tag then selects a time within the bounds of the N(R).
+    /// Returns when the setpoint was given. A tag alone may be that of a slow clock, so a delay counts only if the
+    /// earlier tags or the N(R) show it.
     pub fn estimate_given_at(&self) -> Instant {
-        let latest =
-            (self.unacknowledged_since).map_or(self.received_at, |time| time + MAX_FRAME_DELAY);
-        if latest >= self.received_at {
-            return self.received_at;
-        }
         let window = Duration::from_millis(CONCURRENCY_WINDOW_MS);
-        match (self.tag, self.acknowledged_until) {
+        let measured_at = (self.tag.filter(|tag| tag.excess_delay > window))
+            .map(|tag| self.received_at - tag.excess_delay);
+        let Some(stalled_since) =
+            (self.unacknowledged_since).filter(|time| *time + MAX_FRAME_DELAY < self.received_at)
+        else {
+            return measured_at.unwrap_or(self.received_at);
+        };
+        let earliest = self.acknowledged_until.unwrap_or(stalled_since);
+        let latest = stalled_since + MAX_FRAME_DELAY;
+        // The earlier tags may have been delayed too.
+        if let Some(time) = measured_at.filter(|time| *time <= latest) {
+            return time;
+        }
+        match self.tag {
             // A current tag shows that the stall was in the direction to the master.
-            (Some(tag), _) if self.received_at - tag.given_at <= window => tag.given_at,
-            (Some(tag), Some(earliest)) => tag.given_at.max(earliest).min(latest),
-            _ => latest,
+            Some(tag) if self.received_at - tag.given_at <= window => {
+                measured_at.unwrap_or(tag.given_at)
+            }
+            Some(tag) if tag.given_at <= latest => tag.given_at.max(earliest),
+            // Where the order is unknown, the setpoint is refused and overrides nothing.
+            _ => earliest,
         }
     }
 
@@ -79,6 +140,7 @@ mod tests {
             tag: tag_ms.map(|(time_ms, given_at_ms)| TimeTag {
                 time_ms,
                 given_at: Instant(given_at_ms * 1000),
+                excess_delay: Duration::ZERO,
             }),
             acknowledged_until: None,
             unacknowledged_since: unacknowledged_ms.map(|time_ms| Instant(time_ms * 1000)),
@@ -94,9 +156,7 @@ mod tests {
         );
     }
 
-    /// A known issue: the setpoint directly follows the frame at 6 s, which its N(R) cannot show.
     #[test]
-    #[should_panic(expected = "dated over 0.2 s late")]
     fn stalled_setpoint_without_a_tag_is_dated_within_the_concurrency_window() {
         let arrival = Arrival {
             acknowledged_until: Some(Instant(6_000_000)),
@@ -106,6 +166,18 @@ mod tests {
             arrival.estimate_given_at() <= Instant(6_200_000),
             "it is dated over 0.2 s late"
         );
+    }
+
+    #[test]
+    fn bytes_that_waited_through_a_short_pause_date_from_its_start() {
+        let (mut pause, mut read_at) = (Pause::default(), Instant(1_000_000));
+        let tick_ms = TICK_PERIOD.as_millis() as u64;
+        for (interval_ms, expected_age_ms) in [(tick_ms, 0), (600, 600), (1, 601), (tick_ms, 0)] {
+            let now = read_at + Duration::from_millis(interval_ms);
+            let age = now - pause.record_interval(read_at..now);
+            assert_eq!(age, Duration::from_millis(expected_age_ms));
+            read_at = now;
+        }
     }
 
     #[test]
@@ -122,7 +194,7 @@ mod tests {
     #[test]
     fn setpoint_is_backdated_only_if_its_tag_and_its_acknowledgement_agree() {
         for (tag_ms, unacknowledged_ms, expected_ms) in [
-            (Some((0, 6_000)), Some(6_200), 7_200),
+            (Some((0, 6_000)), Some(6_200), 6_200),
             (Some((0, 6_000)), None, 10_000),
             (Some((0, 10_000)), Some(6_200), 10_000),
         ] {
@@ -136,7 +208,7 @@ mod tests {
         for (tag_ms, acknowledged_ms, unacknowledged_ms, expected_ms) in [
             (6_020, 6_000, Some(6_500), 6_020),
             (3_000, 6_000, Some(6_500), 6_000),
-            (9_000, 6_000, Some(6_500), 7_500),
+            (9_000, 6_000, Some(6_500), 6_000),
             (9_990, 6_000, Some(6_500), 9_990),
             (7_000, 9_600, None, 10_000),
         ] {
@@ -162,7 +234,32 @@ mod tests {
         assert_eq!(arrival.estimate_given_at(), arrival.received_at);
     }
 
-    /// A known issue: a stall of 0.6 s gives the same tag and N(R) as a clock that is 0.6 s slow.
+    /// The connection has had a tag at 1 s. The setpoint is given at `given_at_ms`, and arrives at 10 s.
+    #[test]
+    fn earlier_tag_dates_a_stalled_setpoint_whatever_the_offset_of_the_master_clock() {
+        for offset_ms in [-600, 0, 4_000] {
+            for (given_at_ms, step_ms) in [(6_000, 0), (9_400, 0), (10_000, 0), (10_000, -3_000)] {
+                let mut estimator = DelayEstimator::default();
+                estimator.measure_delay(Instant(1_000_000), 1_000 + offset_ms, Duration::MAX);
+                let time_ms = given_at_ms as i64 + offset_ms + step_ms;
+                let mut arrival = Arrival {
+                    acknowledged_until: Some(Instant((given_at_ms - 200) * 1000)),
+                    ..build_arrival(
+                        1,
+                        Some((time_ms, time_ms.min(10_000) as u64)),
+                        Some(given_at_ms + 300),
+                    )
+                };
+                let max_delay = arrival.received_at - arrival.acknowledged_until.unwrap();
+                arrival.tag.as_mut().unwrap().excess_delay =
+                    estimator.measure_delay(arrival.received_at, time_ms, max_delay);
+                let error_us = arrival.estimate_given_at().0.abs_diff(given_at_ms * 1000);
+                assert!(error_us <= 2_000, "{arrival:?}");
+            }
+        }
+    }
+
+    /// A known issue: without an earlier tag, a stall of 0.6 s looks like a clock that is 0.6 s slow.
     #[test]
     #[should_panic(expected = "dated over 0.2 s late")]
     fn briefly_stalled_setpoint_is_dated_within_the_concurrency_window() {
@@ -190,7 +287,7 @@ mod tests {
         }
     }
 
-    /// A known issue: the setpoint is sent at 6 s, and its unsynchronized master's clock is 4 s fast.
+    /// A known issue: the connection's first tagged setpoint is sent at 6 s, and the master's clock is 4 s fast.
     #[test]
     #[should_panic(expected = "given_at = ")]
     fn stalled_setpoint_of_a_master_with_a_fast_clock_is_dated_before_a_newer_one() {
