@@ -39,15 +39,19 @@ pub(crate) const UNWEIGHTED_CAPACITY_LANE: usize = KNOT_COUNT + 17;
 pub(crate) const WEIGHTED_CAPACITY_LANE: usize = KNOT_COUNT + 18;
 /// Counts the unbalanced sites that a limit keeps from approaching the mean.
 pub(crate) const BLOCKED_COUNT_LANE: usize = KNOT_COUNT + 19;
+/// The square of the time by which the site's ramps may differ from the others', in `RAMP_DELAY_UNIT_S`.
+pub(crate) const RAMP_DELAY_LANE: usize = KNOT_COUNT + 20;
 /// Per site, a lane holds a power or an energy in the [`LaneUnit`], a remainder below that unit, or at most
 /// `MAX_SITE_LANE_VALUE`, so that no sum overflows.
-pub const LANE_COUNT: usize = KNOT_COUNT + 20;
+pub const LANE_COUNT: usize = KNOT_COUNT + 21;
 
 /// The sum of this value over 500,000 sites fits a lane.
 pub(crate) const MAX_SITE_LANE_VALUE: f64 = 4_096.0;
 
 /// The unit of `TIME_TO_BAND_LANE`, whose sum is unsigned and so has room for twice `MAX_SITE_LANE_VALUE`.
 pub(crate) const TIME_UNIT_S: f64 = 4.0;
+
+pub(crate) const RAMP_DELAY_UNIT_S: f64 = 0.05;
 
 /// The value in `SLEW_DEMAND_LANE` of the largest demand, which is one tolerance floor.
 pub(crate) const SLEW_DEMAND_SCALE: f64 = MAX_SITE_LANE_VALUE;
@@ -264,6 +268,12 @@ impl FleetTotals {
     /// Returns the root of the summed squares of the sites' slew demands, in tolerance floors.
     pub(crate) fn get_slew_demand(&self) -> f64 {
         (f64::from(self.lanes[SLEW_DEMAND_LANE].max(0)) / SLEW_DEMAND_SCALE).sqrt()
+    }
+
+    /// Returns the root mean square of the sites' ramp delays.
+    pub(crate) fn get_ramp_delay_s(&self) -> f64 {
+        let sum = f64::from(self.lanes[RAMP_DELAY_LANE].max(0));
+        RAMP_DELAY_UNIT_S * (sum / f64::from(self.get_site_count().max(1))).sqrt()
     }
 
     /// Returns at least 1 Wh.

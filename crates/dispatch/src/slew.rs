@@ -28,6 +28,9 @@ const NOMINAL_SITE_COUNT: f64 = 200.0;
 const NOMINAL_LATENCY_S: f64 = 1.0;
 const SIZE_GAIN_EXPONENT: f64 = 0.4;
 const MAX_SIZE_GAIN: f64 = 4.0;
+/// Any site's change moves the clearing point, and so the power of the sites whose ramps are late. One of them may
+/// absorb the changes of several others, so the fleet's ramp delay counts this many times.
+const ABSORPTION_FACTOR: f64 = 6.0;
 /// The start of balancing takes this time at this step interval. Coarser steps cause larger errors, so it
 /// takes 16 s at 4,000 sites. See `journal/leases.md`.
 const START_RAMP_TIME_S: f64 = 6.0;
@@ -67,7 +70,8 @@ impl SlewBudget {
             tolerance_floor,
             site_count: f64::from(totals.get_site_count().max(1)),
             fleet_demand: totals.get_slew_demand(),
-            gain: compute_gain(timing, totals.get_site_count().max(1)),
+            gain: compute_gain(timing, totals.get_site_count().max(1))
+                .min(timing.period.as_secs_f64() / (ABSORPTION_FACTOR * totals.get_ramp_delay_s())),
             step_interval_s: timing
                 .get_step_interval(totals.get_site_count())
                 .as_secs_f64(),

@@ -164,8 +164,13 @@ impl Controller {
             }
         }
         // Limits bind at once, and the fleet can call on all of the site's power at once.
-        if !is_leaving {
-            (self.curve[0], self.curve[KNOT_COUNT - 1]) = (range.lowest, range.highest);
+        // Against the command only the others' balancing does, which must not move a late site in one ramp.
+        let is_timely = self.ramp_delay.is_zero();
+        if !is_leaving && (is_timely || self.command < Power::ZERO) {
+            self.curve[0] = range.lowest;
+        }
+        if !is_leaving && (is_timely || self.command > Power::ZERO) {
+            self.curve[KNOT_COUNT - 1] = range.highest;
         }
         let mut previous = range.lowest;
         for power in &mut self.curve {

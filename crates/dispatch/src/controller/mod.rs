@@ -292,6 +292,9 @@ impl Controller {
             self.update_curve(now, level, &request, &input, budget.as_ref());
             lanes[SLEW_DEMAND_LANE] =
                 (self.tracker.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
+            lanes[RAMP_DELAY_LANE] = (self.ramp_delay.as_secs_f64() / RAMP_DELAY_UNIT_S)
+                .powi(2)
+                .min(MAX_SITE_LANE_VALUE) as i32;
             if !self.has_left() && !self.device.is_stuck() {
                 let has_claim = claimed_level.is_some();
                 let claimed_level = claimed_level.unwrap_or(level);

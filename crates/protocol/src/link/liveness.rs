@@ -11,6 +11,8 @@ use std::time::Duration;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(60);
 /// Within this many samples, a much shorter one shows that a stall at the start had inflated the estimate.
 const EARLY_SAMPLE_COUNT: u8 = 8;
+/// Two samples in a row below the estimate by this factor replace it. Jitter does not explain them.
+const RECOVERY_DIVISOR: u32 = 4;
 const MIN_RETRY_MARGIN: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// At 2% loss each way, five requests all fail with probability 1e-7. A false verdict only takes the
@@ -249,6 +251,11 @@ impl Liveness {
             Duration::MAX
         };
         let sample = round_trip.min(self.previous_sample.clamp(timeout, max_sample));
+        // A congestion that has ended must not prolong the timeout, for which every epoch would wait.
+        let longer_sample = round_trip.max(self.previous_sample);
+        if longer_sample < self.round_trip / RECOVERY_DIVISOR {
+            (self.round_trip, self.round_trip_deviation) = (longer_sample, longer_sample / 2);
+        }
         (self.sampled_at, self.previous_sample) = (now, round_trip);
         let is_restart = self.sample_count == 0
             || (self.sample_count < EARLY_SAMPLE_COUNT && round_trip < self.round_trip / 2);

@@ -1,49 +1,82 @@
-//! Detects that announcements reach a site too late to renew its leases.
+//! Detects that announcements reach a site too late to renew its leases, or to time its ramps.
 //!
 //! The length of a lease follows the mean delay of the mesh. A site that is far slower is still counted, but its
 //! power falls to 0 W between leases while the others rely on it. It must therefore offer none.
 
 use nexbridge_dispatch::LeaseTiming;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A site offers power again with this many timely announcements in a row.
-const RECOVERY_COUNT: u8 = 3;
+const RECOVERY_COUNT: usize = 3;
+/// The shortest step of a ramp. On a local network, the rounding of ages alone can exceed the latency.
+const MIN_AGE_ERROR: Duration = Duration::from_millis(50);
+
+/// The arrival of the announcement of a lease.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub age: Duration,
+    /// The error of `age` if all of the path's delay is in one direction. No measurement shows that.
+    pub max_age_error: Duration,
+    /// Whether the site follows no lease of the term.
+    pub is_idle: bool,
+}
+
+impl Arrival {
+    /// The slew budget allows for the asymmetry of ordinary paths, whose round trips the latency covers.
+    fn has_uncertain_age(&self, timing: LeaseTiming) -> bool {
+        self.max_age_error > MIN_AGE_ERROR.max(timing.latency / 2)
+    }
+
+    fn is_late(&self, timing: LeaseTiming) -> bool {
+        // The next one is a period later. The margin covers jitter, and a period that grows with the delay.
+        self.age + timing.period + timing.period / 4 > timing.get_length()
+            // A returning site would resume its whole power in one ramp, whose start it would miss. After a
+            // time out of service it resumes within the slew limit.
+            || self.is_idle && (self.age > timing.get_regular_lead() || self.has_uncertain_age(timing))
+    }
+
+    fn compute_ramp_delay(&self, timing: LeaseTiming, has_slow_links: bool) -> Duration {
+        let delay = self.age.saturating_sub(timing.get_regular_lead());
+        if has_slow_links || self.has_uncertain_age(timing) {
+            delay + self.max_age_error
+        } else {
+            delay
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct LatenessDetector {
-    was_previous_late: bool,
-    missing_timely_count: u8,
-    /// The time by which the newest announcements arrived after a regular lease's start, newest first.
-    ramp_delays: [Duration; 2],
+    /// Newest first.
+    arrivals: VecDeque<Arrival>,
+    is_late: bool,
+    ramp_delay: Duration,
 }
 
 impl LatenessDetector {
-    /// Takes the `age` at which the announcement of a lease has arrived. One late announcement is no reason to
-    /// move a site's power, so it counts only if the site `is_idle` anyway.
-    pub fn add_sample(&mut self, age: Duration, timing: LeaseTiming, is_idle: bool) {
-        self.ramp_delays = [
-            age.saturating_sub(timing.get_regular_lead()),
-            self.ramp_delays[0],
-        ];
-        // The next one is a period later. The margin covers jitter, and a period that grows with the delay.
-        let is_late = age + timing.period + timing.period / 4 > timing.get_length()
-            // A returning site would resume its whole power in one ramp, whose start it would miss. After a
-            // time out of service it resumes within the slew limit.
-            || is_idle && age > timing.get_regular_lead();
-        let was_previous_late = std::mem::replace(&mut self.was_previous_late, is_late);
-        if !is_late {
-            self.missing_timely_count = self.missing_timely_count.saturating_sub(1);
-        } else if was_previous_late || is_idle || self.is_late() {
-            self.missing_timely_count = RECOVERY_COUNT;
-        }
+    /// One late announcement is no reason to move a site's power, so it counts only if the site is idle anyway.
+    /// Earlier arrivals are judged by the newest `timing`, which may have adapted to them.
+    pub fn add_sample(&mut self, arrival: Arrival, timing: LeaseTiming, has_slow_links: bool) {
+        self.arrivals.truncate(RECOVERY_COUNT - 1);
+        self.arrivals.push_front(arrival);
+        let is_late = |arrival: &Arrival| arrival.is_late(timing);
+        self.is_late = if self.is_late {
+            self.arrivals.iter().any(is_late)
+        } else {
+            is_late(&arrival) && (arrival.is_idle || self.arrivals.get(1).is_some_and(is_late))
+        };
+        let delays = (self.arrivals.iter().take(2))
+            .map(|arrival| arrival.compute_ramp_delay(timing, has_slow_links));
+        self.ramp_delay = delays.min().unwrap_or_default();
     }
 
-    /// Returns the time by which the site lastingly starts its ramps after the others.
+    /// Returns the time by which the site's ramps may lastingly differ from the others'.
     pub fn get_ramp_delay(&self) -> Duration {
-        self.ramp_delays[0].min(self.ramp_delays[1])
+        self.ramp_delay
     }
 
     pub fn is_late(&self) -> bool {
-        self.missing_timely_count > 0
+        self.is_late
     }
 }

@@ -28,7 +28,7 @@ use crate::wire::frame::EpochFrame;
 use crate::wire::lanes::{self, DispatchEpoch, Input};
 use election::{Election, Priority};
 use issuer::Issuer;
-use lateness::LatenessDetector;
+use lateness::{Arrival, LatenessDetector};
 use leases::{HeardLease, PendingLease};
 use nexbridge_dispatch::{Offer, OfferRequest};
 use nexbridge_push_sum::gather::GatherMessage;
@@ -368,9 +368,18 @@ impl Rounds {
         }
         context.command.has_outdated_manifest = Some(parameters.revision) < self.initial_revision;
         context.command.is_fleet_active = statement.is_fleet_active;
-        if statement.get_lease().is_some() {
-            let is_idle = !context.command.is_in_round() || !holds_lease_of_term(context, id.rank);
-            self.lateness.add_sample(now - started_at, timing, is_idle);
+        let has_slow_links = (context.has_slow_links)();
+        let site_count = (statement.get_lease()).map(|lease| lease.result.totals.get_site_count());
+        if site_count == Some(0) {
+            // The stated latency is that of no site, and no site relies on this one.
+            self.lateness = LatenessDetector::default();
+        } else if site_count.is_some() {
+            let arrival = Arrival {
+                age: now - started_at,
+                max_age_error: announcement.max_age.saturating_sub(announcement.age),
+                is_idle: !context.command.is_in_round() || !holds_lease_of_term(context, id.rank),
+            };
+            self.lateness.add_sample(arrival, timing, has_slow_links);
         }
         let request = OfferRequest {
             unit: statement.get_unit(),
@@ -384,7 +393,7 @@ impl Rounds {
             is_permitted: !self.lateness.is_late() && self.clock.get_time(now).is_some(),
         };
         if let Some(controller) = &mut context.command.controller {
-            controller.allow_counterflow(!(context.has_slow_links)());
+            controller.allow_counterflow(!has_slow_links);
             controller.set_ramp_delay(self.lateness.get_ramp_delay());
         }
         let offer = context.command.build_offer(now, id, request, parameters);

@@ -222,20 +222,39 @@ fn site_whose_leases_arrive_a_second_late_leaves_the_power_between_zero_and_the_
 }
 
 #[test]
-#[should_panic(expected = "outside the range")]
-fn known_issue_site_that_restarts_behind_a_slow_downlink() {
-    for delay_ms in [900, 500] {
-        let mut network = start_complete_graph(1, [-10.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
-        network.machines[0].downlink_delay = std::time::Duration::from_millis(delay_ms);
-        network.run_for(10.0);
-        network.hosts[0] = network.start_host(0);
-        assert_range_holds_after_transient(&mut network, delay_ms);
+fn site_that_restarts_behind_a_slow_downlink_leaves_the_power_in_the_range() {
+    for delay_ms in [900, 500, 300, 1_500, 2_000] {
+        assert_range_holds_after_restart(delay_ms);
     }
 }
 
 #[test]
 #[should_panic(expected = "outside the range")]
-fn known_issue_slow_downlink_after_a_slow_uplink() {
+fn known_issue_site_that_restarts_behind_a_slightly_slow_downlink() {
+    assert_range_holds_after_restart(200);
+}
+
+fn assert_range_holds_after_restart(delay_ms: u64) {
+    let mut network = start_complete_graph(1, [-10.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
+    network.machines[0].downlink_delay = std::time::Duration::from_millis(delay_ms);
+    network.run_for(10.0);
+    network.hosts[0] = network.start_host(0);
+    assert_range_holds_after_transient(&mut network, delay_ms);
+}
+
+#[test]
+#[should_panic(expected = "outside the range")]
+fn known_issue_crash_while_another_site_is_slow() {
+    let mut network = start_complete_graph(3, [-10.0, 10.0, -10.0, 10.0, -10.0, 10.0]);
+    network.machines[1].uplink_delay = std::time::Duration::from_millis(1_200);
+    network.run_for(16.0);
+    network.hosts[2].is_paused = true;
+    network.hosts[2].power.0 = 0;
+    assert_range_holds_after_transient(&mut network, 1_200);
+}
+
+#[test]
+fn slow_downlink_after_a_slow_uplink_leaves_the_power_in_the_range() {
     let delay = std::time::Duration::from_millis(1_200);
     for phase in 0..5 {
         let mut network = start_complete_graph(3, [-10.0, 10.0, -10.0, 10.0, -10.0, 10.0]);
@@ -250,14 +269,13 @@ fn known_issue_slow_downlink_after_a_slow_uplink() {
 }
 
 #[test]
-#[should_panic(expected = "not recovered")]
-fn known_issue_slow_uplinks_of_all_gateways_idle_the_fleet() {
+fn fleet_recovers_when_the_uplinks_of_all_gateways_become_slow() {
     let mut network = start_complete_graph(3, [0.0; 6]);
     for machine in &mut network.machines[6..] {
         machine.uplink_delay = std::time::Duration::from_secs(1);
     }
-    network.run_for(12.0);
-    for _ in 0..100 {
+    network.run_for(10.0);
+    for _ in 0..110 {
         network.run_for(0.2);
         let sum_w = sum_power_w(&network);
         assert!(
