@@ -16,6 +16,7 @@ use nexbridge_gateway::api::{Acknowledgement, Status};
 use nexbridge_node::Peripherals;
 use nexbridge_protocol::{Direction, EventLog};
 use nexbridge_scenario::NodeChange;
+use nexbridge_scenario::traces::OpeningRow;
 use nexbridge_settlement::gateway::PriceList;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Service, Setpoint, Signed};
 use rand::Rng;
@@ -56,6 +57,7 @@ pub struct Host {
     liar: Liar,
     pub traffic: Traffic,
     pub disk: Disk,
+    pub opening: Option<OpeningRow>,
     next_sequence: u32,
     rng: SmallRng,
     manifest: NodeManifest,
@@ -86,6 +88,7 @@ impl Host {
             liar: Liar::default(),
             traffic: Traffic::default(),
             disk: Disk::default(),
+            opening: None,
             next_sequence: 0,
             rng,
             manifest,
@@ -359,6 +362,7 @@ impl Host {
             charge_offset: self.charge_offset,
             driver: &mut process.driver,
             was_written: false,
+            polled_energy_wh: None,
         });
         let peripherals = Peripherals {
             socket: &mut SimulatedSocket {
@@ -398,6 +402,20 @@ impl Host {
         let service_count = services.len() - usize::from(!EventLog::is_enabled());
         let mut deadline =
             (process.event_loop).run_pass(local_now, peripherals, &mut services[..service_count]);
+        if let Some(energy_wh) = battery
+            .as_ref()
+            .and_then(|battery| battery.polled_energy_wh)
+            && time_s <= 0.0
+            && !self.disk.directory.ledger.has_entries()
+        {
+            let row = self.opening.get_or_insert(OpeningRow {
+                site_id: self.id,
+                min_energy_wh: energy_wh,
+                max_energy_wh: energy_wh,
+            });
+            row.min_energy_wh = row.min_energy_wh.min(energy_wh);
+            row.max_energy_wh = row.max_energy_wh.max(energy_wh);
+        }
         if battery.is_some_and(|battery| battery.was_written)
             && let Some(status) = process.event_loop.node.get_setpoint(local_now)
         {

@@ -30,6 +30,10 @@ impl Ledger {
         self.store.execute_request(request)
     }
 
+    pub fn has_entries(&self) -> bool {
+        !self.store.entries.is_empty()
+    }
+
     /// Whether the ledger holds every interval before `interval_count` as saved.
     pub fn is_complete(&self, interval_count: Interval) -> bool {
         let state = self.store.read_state();

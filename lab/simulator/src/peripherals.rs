@@ -80,6 +80,8 @@ pub struct SimulatedBattery<'a> {
     pub charge_offset: ChargeOffset,
     pub driver: &'a mut DriverState,
     pub was_written: bool,
+    /// The true net energy at the newest poll of this pass.
+    pub polled_energy_wh: Option<f64>,
 }
 
 impl Battery for SimulatedBattery<'_> {
@@ -106,6 +108,7 @@ impl Battery for SimulatedBattery<'_> {
             self.driver.polled_at = local_now;
             let model = self.bank.advance_model(self.index, self.now);
             let reading = model.get_reading(self.charge_offset);
+            self.polled_energy_wh = Some(model.get_net_energy_wh());
             self.driver.response = Some(BatteryEvent::Reading(reading));
         }
     }

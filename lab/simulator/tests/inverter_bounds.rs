@@ -24,8 +24,24 @@ fn start_simulation(scenario: &Scenario, seed: u64) -> Simulation<'_> {
     Simulation::new(scenario, options).unwrap()
 }
 
-/// The rule `metered_energy` assumes that the energy before time 0 has one sign, and that the inverter's offset bounds it.
-/// A site that corrects its offset breaks both, so this test takes the true range from the battery.
+/// A site that corrects its inverter's offset has energy of both signs before time 0.
+#[test]
+fn energy_rules_accept_the_standby_energy_of_field_inverters() {
+    for seed in [710_168, 710_163] {
+        let scenario = generate_random_scenario(Campaign::Inverters, seed).unwrap();
+        let report = check_promises(
+            &scenario,
+            &start_simulation(&scenario, seed).finish().traces,
+        );
+        for rule in report.promises.iter().flat_map(|promise| &promise.rules) {
+            if ["metered_energy", "restart_counts_energy_once"].contains(&rule.name) {
+                assert_eq!(rule.verdict, Verdict::Pass, "seed {seed}: {}", rule.reason);
+            }
+        }
+    }
+}
+
+/// Unlike the rule `metered_energy`, this checks every site at every boundary.
 #[test]
 fn sites_with_field_inverters_state_their_true_energy() {
     for seed in [710_168, 710_163] {

@@ -98,22 +98,6 @@ fn status_states_the_power_of_field_inverters() {
 }
 
 #[test]
-#[should_panic(expected = "metered_energy")]
-fn sites_with_field_inverters_state_their_energy_after_faults() {
-    assert_rule_holds_in_campaign(Campaign::Inverters, &[710_168, 710_163], "metered_energy");
-}
-
-#[test]
-#[should_panic(expected = "restart_counts_energy_once")]
-fn restarted_sites_with_field_inverters_count_their_energy_once() {
-    assert_rule_holds_in_campaign(
-        Campaign::Inverters,
-        &[710_168],
-        "restart_counts_energy_once",
-    );
-}
-
-#[test]
 #[should_panic(expected = "balance_time")]
 fn fleet_balances_in_time_after_faults() {
     assert_rule_holds_in_campaign(Campaign::General, &[700_091], "balance_time");

@@ -132,6 +132,7 @@ impl Traces {
             },
             exclusions: read_rows(directory)?,
             offsets: read_rows(directory)?,
+            openings: read_rows(directory)?,
             resources: read_rows(directory)?,
             figures: read_optional(&directory.join("run.json"), |path| {
                 serde_json::from_slice(&fs::read(path).with_path(path)?).with_path(path)
@@ -169,6 +170,7 @@ impl Traces {
         write_rows(directory, &self.ledgers.saves)?;
         write_rows(directory, &self.exclusions)?;
         write_rows(directory, &self.offsets)?;
+        write_rows(directory, &self.openings)?;
         write_rows(directory, &self.resources)?;
         let path = directory.join("run.json");
         fs::write(

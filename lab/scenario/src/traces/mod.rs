@@ -9,8 +9,8 @@ pub use nexbridge_settlement::rows::{
     Decimal, HeaderRow, LedgerRows, Money, RecordRow, RecordState, SaveRow, StatementRow, WattHours,
 };
 pub use rows::{
-    BatteryRow, ExclusionKind, ExclusionRow, OffsetRow, PowerRow, ResourceRow, RunFigures,
-    StatusRow, TraceRow,
+    BatteryRow, ExclusionKind, ExclusionRow, OffsetRow, OpeningRow, PowerRow, ResourceRow,
+    RunFigures, StatusRow, TraceRow,
 };
 
 use crate::{Fault, SetpointRow};
@@ -34,6 +34,7 @@ pub struct Traces {
     pub ledgers: LedgerRows,
     pub exclusions: Vec<ExclusionRow>,
     pub offsets: Vec<OffsetRow>,
+    pub openings: Vec<OpeningRow>,
     pub resources: Vec<ResourceRow>,
     pub figures: RunFigures,
 }

@@ -77,6 +77,12 @@ trace_row! { "offsets.csv",
     OffsetRow { site_id: NodeId, offset_percent: f64, }
 }
 
+trace_row! { "openings.csv",
+    /// Optional: the range of a battery's net energy over the readings that its site's opening receipt can state.
+    /// Sorted by site.
+    OpeningRow { site_id: NodeId, min_energy_wh: f64, max_energy_wh: f64, }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ExclusionKind {

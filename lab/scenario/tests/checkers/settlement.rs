@@ -305,6 +305,41 @@ fn assert_meter_verdict(
 }
 
 #[test]
+fn known_opening_fixes_the_standby_energy_before_time_0() {
+    // The net energy is -10 Wh at time 0.
+    for (opening_wh, stated_wh, expected) in [
+        (-40.0, 30, Verdict::Pass),
+        (-40.0, 0, Verdict::Fail),
+        (-40.0, -10, Verdict::Fail),
+        (-40.0, 35, Verdict::Fail),
+        (-500.0, 490, Verdict::Fail),
+    ] {
+        let mut fleet = IdealFleet::new();
+        let mut traces = fleet.simulate();
+        let site = &mut fleet.scenario.sites[0];
+        (site.nameplate.max_charge, site.nameplate.max_discharge) =
+            (Power(360_000), Power(360_000));
+        traces.openings = vec![nexbridge_scenario::traces::OpeningRow {
+            site_id: site.id,
+            min_energy_wh: opening_wh,
+            max_energy_wh: opening_wh,
+        }];
+        let inverter = nexbridge_scenario::Inverter {
+            offset_percent: -1.0,
+            ..nexbridge_scenario::Inverter::IDEAL
+        };
+        fleet.scenario.inverters = vec![inverter; SITE_COUNT];
+        plant_power(&mut traces);
+        for row in traces.batteries.iter_mut().step_by(SITE_COUNT) {
+            row.net_energy_wh -= 10.0;
+        }
+        traces.ledgers.statements[0].metered_wh.0 += stated_wh * 1_000;
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "metered_energy", expected);
+    }
+}
+
+#[test]
 fn statement_may_include_only_the_standby_energy_before_time_0() {
     for (startup_wh, error_wh, expected) in [
         (-50, 5, Verdict::Fail),

@@ -141,6 +141,10 @@ impl Simulation<'_> {
                 .get_percent(),
         });
         self.traces.offsets = offsets.collect();
+        self.traces.openings = self
+            .iterate_hosts()
+            .filter_map(|host| host.opening)
+            .collect();
         let datagram_count = traffic.into_iter().sum::<Traffic>().datagram_count;
         let rate = datagram_count as f64 / duration_s / sites.len() as f64;
         self.traces.figures.other.insert(

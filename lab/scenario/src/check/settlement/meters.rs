@@ -133,20 +133,33 @@ impl<'a> Meters<'a> {
             - run.snapshots[0].rows[site_index].net_energy_wh;
         let timing_wh = self.find_peak_w(site_index, time_s, time_s) * BOUNDARY_ERROR_S / 3600.0;
         let destroyed_wh = self.bound_destroyed_wh(site_index, time_s);
-        // The opening receipt precedes time 0, so any part of the standby energy until then is billed.
-        let standby_wh = self.compute_standby_wh(site_index) / 2.0;
-        let tolerance_wh = METER_ROUNDING_WH + timing_wh + destroyed_wh + standby_wh.abs();
-        Some((energy_wh + standby_wh, tolerance_wh))
+        let [min_wh, max_wh] = self.bound_standby_wh(site_index);
+        let tolerance_wh = METER_ROUNDING_WH + timing_wh + destroyed_wh + (max_wh - min_wh) / 2.0;
+        Some((energy_wh + min_wh.midpoint(max_wh), tolerance_wh))
     }
 
-    /// The net energy before time 0, as far as the inverter's offset explains it.
-    fn compute_standby_wh(&self, site_index: usize) -> f64 {
-        let scenario = self.run.scenario;
-        let offset_percent =
-            (scenario.inverters.get(site_index)).map_or(0.0, |inverter| inverter.offset_percent);
-        let rating_w = scenario.sites[site_index].nameplate.get_rating().0 as f64;
-        let limit_wh = offset_percent.abs() / 100.0 * rating_w * MAX_STARTUP_S / 3600.0;
-        (self.run.snapshots[0].rows[site_index].net_energy_wh).clamp(-limit_wh, limit_wh)
+    /// The range of the net energy from the opening receipt to time 0, as far as an idle inverter explains it.
+    fn bound_standby_wh(&self, site_index: usize) -> [f64; 2] {
+        let (scenario, openings) = (self.run.scenario, &self.run.traces.openings);
+        let (site, inverter) = (
+            &scenario.sites[site_index],
+            scenario.get_inverter(site_index),
+        );
+        let energy_wh = self.run.snapshots[0].rows[site_index].net_energy_wh;
+        let (range_wh, noise_percent) =
+            match openings.binary_search_by_key(&site.id, |row| row.site_id) {
+                // The site corrects the offset by its noisy readings.
+                Ok(index) => (
+                    [openings[index].max_energy_wh, openings[index].min_energy_wh]
+                        .map(|opening_wh| energy_wh - opening_wh),
+                    inverter.reading_noise_percent,
+                ),
+                Err(_) => ([energy_wh.min(0.0), energy_wh.max(0.0)], 0.0),
+            };
+        let limit_w = (inverter.offset_percent.abs() + noise_percent) / 100.0
+            * site.nameplate.get_rating().0 as f64;
+        let limit_wh = limit_w * MAX_STARTUP_S / 3600.0;
+        range_wh.map(|standby_wh| standby_wh.clamp(-limit_wh, limit_wh))
     }
 
     /// A reset that only a lost disk has recorded leaves no trace if both registers regain their last
