@@ -61,17 +61,36 @@ impl Hints {
         self.first_received_at.get_or_insert(now);
     }
 
-    fn iterate_current(&self, now: Instant) -> impl Iterator<Item = TimeHint> {
+    fn iterate_with_senders(&self, now: Instant) -> impl Iterator<Item = (NodeId, TimeHint)> {
         let recent = (self.received.iter()).filter(move |(_, at, _)| now - *at <= HINT_LIFETIME);
-        recent.map(move |(_, at, hint)| TimeHint {
-            time: FleetTime(hint.time.0.saturating_add((now - *at).as_millis() as u64)),
-            ..*hint
+        recent.map(move |&(peer, at, hint)| {
+            let time = FleetTime(hint.time.0.saturating_add((now - at).as_millis() as u64));
+            (peer, TimeHint { time, ..hint })
         })
+    }
+
+    fn iterate_current(&self, now: Instant) -> impl Iterator<Item = TimeHint> {
+        self.iterate_with_senders(now).map(|(_, hint)| hint)
     }
 
     /// Returns the median of the hints and of `own`.
     pub fn combine_hints(&self, now: Instant, own: TimeHint) -> TimeHint {
-        let mut hints = Vec::from_iter(self.iterate_current(now).chain([own]));
+        Self::combine_votes(self.iterate_current(now), own)
+    }
+
+    /// The same for a site. It omits the gateways' wall clocks if it has any other: they would get their own
+    /// votes back from each neighbor, and the sites would then keep each other at that time.
+    pub fn combine_site_hints(&self, now: Instant, own: TimeHint) -> TimeHint {
+        let hints = (self.iterate_with_senders(now))
+            .filter(|(peer, hint)| !peer.is_gateway() || hint.source == TimeSource::Fleet);
+        match Self::combine_votes(hints.map(|(_, hint)| hint), own) {
+            hint if hint.source == TimeSource::Saved => self.combine_hints(now, own),
+            hint => hint,
+        }
+    }
+
+    fn combine_votes(hints: impl Iterator<Item = TimeHint>, own: TimeHint) -> TimeHint {
+        let mut hints = Vec::from_iter(hints.chain([own]));
         let mut source = TimeSource::Saved;
         if hints.iter().any(|hint| hint.source != source) {
             hints.retain(|hint| hint.source != source);

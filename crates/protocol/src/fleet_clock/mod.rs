@@ -61,6 +61,8 @@ pub struct FleetClock {
     provisional_since: Option<Instant>,
     /// Since when the neighbors' clocks have contradicted the provisional time that this gateway signs.
     outvoted_since: Option<Instant>,
+    /// Since when the leases of this gateway have counted most sites under a provisional time.
+    most_sites_since: Option<Instant>,
     /// Whether the newest signed time that the node has taken was provisional, even if its own is not.
     is_signer_provisional: bool,
     dispute: Dispute,
@@ -92,9 +94,15 @@ impl FleetClock {
         !self.is_established() || self.is_signer_provisional
     }
 
-    /// For the initiator, once its lease counts most sites. It has no effect while their clocks outvote the time.
-    pub fn establish_time(&mut self) {
-        self.is_provisional &= self.outvoted_since.is_some();
+    /// For the initiator, with each lease. It establishes no time that the hints outvote, and one that any
+    /// site's clock contradicts only after the hints of the sites that have just arrived could settle.
+    pub fn handle_own_lease(&mut self, now: Instant, counts_most_sites: bool) {
+        let since = self.most_sites_since.unwrap_or(now);
+        self.most_sites_since = (counts_most_sites && self.is_provisional).then_some(since);
+        let is_settled = now - since >= VOTE_DURATION
+            || (self.get_time(now))
+                .is_some_and(|time| !self.site_clocks.contradicts_time(now, time));
+        self.is_provisional &= !(counts_most_sites && is_settled && self.outvoted_since.is_none());
     }
 
     /// Takes a valid announcement from `peer` whose time is outdated or disputed. Returns whether the node
@@ -266,7 +274,8 @@ impl FleetClock {
         }
         self.is_signer_provisional = is_provisional;
         self.is_provisional = is_provisional && (self.is_provisional || is_step);
-        (self.dispute, self.outvoted_since) = (Dispute::default(), None);
+        self.dispute = Dispute::default();
+        (self.outvoted_since, self.most_sites_since) = (None, None);
         self.offset_us = match self.offset_us {
             None => (age <= explained_age).then_some(sample_us),
             Some(_) if is_step => Some(sample_us),
@@ -282,7 +291,12 @@ impl FleetClock {
             let source = TimeSource::Fleet;
             return Some(TimeHint { time, source });
         }
-        Some(self.hints.combine_hints(now, self.estimate_time(now)?))
+        let own = self.estimate_time(now)?;
+        Some(if self.is_site {
+            self.hints.combine_site_hints(now, own)
+        } else {
+            self.hints.combine_hints(now, own)
+        })
     }
 
     /// Returns the fleet time that this node's wall clock suggests.

@@ -3,7 +3,7 @@
 //! A hint cannot confirm that, because it is a median that includes the gateways' own clocks.
 
 use super::hints::HINT_LIFETIME;
-use super::{apply_offset, compute_offset_us};
+use super::{MIN_STEP_MS, apply_offset, compute_offset_us};
 use nexbridge_types::{FleetTime, Instant, NodeId};
 use std::collections::BTreeMap;
 
@@ -18,6 +18,11 @@ impl SiteClocks {
     pub fn insert_time(&mut self, now: Instant, peer: NodeId, time: FleetTime) {
         (self.offsets_us).retain(|_, (received_at, _)| now - *received_at <= HINT_LIFETIME);
         (self.offsets_us).insert(peer, (now, compute_offset_us(now, time)));
+    }
+
+    pub fn contradicts_time(&self, now: Instant, time: FleetTime) -> bool {
+        (self.offsets_us.values())
+            .any(|(_, offset_us)| apply_offset(now, *offset_us).0.abs_diff(time.0) > MIN_STEP_MS)
     }
 
     /// Returns the latest time that more than half of the values have reached.

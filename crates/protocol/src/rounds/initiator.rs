@@ -79,8 +79,8 @@ impl Rounds {
             (context.command.get_newest_lease()).filter(|lease| lease.announced_at == now)
         {
             self.issuer.record_lease(lease);
-            if time.is_some() && lease.counts_most_sites(parameters) {
-                self.clock.establish_time();
+            if time.is_some() {
+                (self.clock).handle_own_lease(now, lease.counts_most_sites(parameters));
             }
         }
         self.hasten_urgent_result(context);

@@ -220,6 +220,32 @@ fn nodes_that_start_late_outvote_the_wrong_clock_of_a_gateway_that_has_started_w
 }
 
 #[test]
+fn sites_outvote_two_fast_gateways_whichever_of_their_links_come_up_first() {
+    let gateway_links = Vec::from_iter((1..6).flat_map(|site| [(site, 6), (site, 7)]));
+    let site_links = Vec::from_iter((0..6).map(|site| (site, (site + 1) % 6)));
+    for late_links in [gateway_links, site_links] {
+        let mut manifest = build_ring_manifest(6, 2);
+        let gateway_ids = [0, 1].map(NodeId::from_gateway_index);
+        (manifest.links).retain(|(_, id)| !id.is_gateway());
+        (manifest.links).extend((0..4).flat_map(|site| gateway_ids.map(|id| (NodeId(site), id))));
+        manifest.links.push(gateway_ids.into());
+        let mut network = Network::start(manifest);
+        (network.hosts.iter_mut()).for_each(|host| host.is_paused = true);
+        network.run_for(60.0);
+        set_wall_offsets(&mut network, 6..8, DAY_MS);
+        reboot_hosts(&mut network, [0, 6, 7]);
+        network.run_for(10.0);
+        assert_error(&mut network, 1, 6..8, DAY_MS);
+        (network.blocked).extend(late_links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]));
+        reboot_hosts(&mut network, 1..6);
+        network.run_for(2.5);
+        network.blocked.clear();
+        network.run_for(15.0);
+        assert_error(&mut network, 1, 0..8, 0);
+    }
+}
+
+#[test]
 fn running_sites_keep_outvoting_wall_clocks_while_the_gateways_time_is_provisional() {
     let mut network = start_ring(12, 1);
     network.partition(&[11, 0, 1, 2, 3, 12]);
