@@ -26,9 +26,19 @@ pub fn wait_for_remaining_quorum(id: NodeId, options: &ChangeOptions) -> Result<
         GatewaySet::from_iter(names.iter().filter_map(|name| name.parse().ok()))
     };
     let deadline = Instant::now() + QUORUM_TIMEOUT;
-    while let Some(status) = (0..client.get_gateway_count())
-        .filter_map(|index| client.fetch_settlement_status(index).ok())
-        .find(|status| {
+    loop {
+        let statuses = Vec::from_iter(
+            (0..client.get_gateway_count())
+                .filter_map(|index| client.fetch_settlement_status(index).ok()),
+        );
+        // A gateway that has not copied the log knows no voters.
+        let are_voters_known = statuses.len() == client.get_gateway_count()
+            || statuses.iter().any(|status| !status.voter_sets.is_empty());
+        ensure!(
+            are_voters_known || options.no_publish,
+            "no gateway with the settlement log answers, so it may stop without {id}; repeat the command once one does, or pass --force"
+        );
+        let Some(status) = statuses.iter().find(|status| {
             let voter_sets = Vec::from_iter(status.voter_sets.iter().map(parse_gateways));
             is_needed_for_quorum(
                 retiring,
@@ -36,8 +46,9 @@ pub fn wait_for_remaining_quorum(id: NodeId, options: &ChangeOptions) -> Result<
                 parse_gateways(&status.responsive_gateways),
                 membership.retired,
             )
-        })
-    {
+        }) else {
+            return Ok(());
+        };
         ensure!(
             Instant::now() < deadline,
             "the settlement log would stop without {id}: its voters are {}, and {} take part in it; start the other gateways and repeat the command once they are `running`, or pass --force",
@@ -46,7 +57,6 @@ pub fn wait_for_remaining_quorum(id: NodeId, options: &ChangeOptions) -> Result<
         );
         std::thread::sleep(POLL_PERIOD);
     }
-    Ok(())
 }
 
 /// A log that has no quorum as it is does not depend on `retiring`.

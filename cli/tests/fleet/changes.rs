@@ -195,7 +195,14 @@ fn revision_signed_while_the_fleet_is_down_is_published_later() {
     let fleet = TestFleet::create(6, "");
     fleet.run("fleet up");
     fleet.run("fleet down");
-    fleet.assert_refused("fleet retire g2", "retry with `nexbridge fleet publish`");
+    fleet.assert_refused(
+        "fleet retire g2",
+        "no gateway with the settlement log answers",
+    );
+    fleet.assert_refused(
+        "fleet retire g2 --force",
+        "retry with `nexbridge fleet publish`",
+    );
     fleet.run("fleet up");
     fleet.run("fleet publish");
     wait_for_revision(&fleet, "fleet/data/0", 2);
