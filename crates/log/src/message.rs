@@ -1,9 +1,10 @@
 //! The messages between replicas.
 
 use crate::Membership;
-use crate::outline::{Marker, Outline, Position};
+use crate::outline::{Marker, Position};
 use crate::read_index::ReadReply;
 use crate::storage::Incarnation;
+use crate::voters::Voters;
 use nexbridge_types::GatewaySet;
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +28,8 @@ impl Transmit {
         let is_reliable = match &body {
             Body::Append { suffix, .. } => !suffix.entries.is_empty(),
             Body::Status(_)
-            | Body::Fetch { .. }
-            | Body::Fetched(_)
+            | Body::Fetch(_)
+            | Body::Fetched(..)
             | Body::RepairRequest { .. }
             | Body::RepairReply(_)
             | Body::AppendReceived => true,
@@ -56,13 +57,10 @@ pub(crate) enum Body {
         new_incarnation: Option<Incarnation>,
     },
     Status(Status),
-    /// Asks for the entries after `previous_index` of the log that ends at `target`.
-    Fetch {
-        target: Position,
-        previous_index: u64,
-    },
-    Fetched(Suffix),
-    /// Like `Fetch`, for a damaged command. It always gets a reply.
+    Fetch(Fetch),
+    /// The answer to that request.
+    Fetched(Fetch, Suffix),
+    /// Asks for the entries after `previous_index` of the log that ends at `target`, to repair a command. It always gets a reply.
     RepairRequest {
         target: Position,
         previous_index: u64,
@@ -107,12 +105,21 @@ pub(crate) struct Status {
     pub generation: u32,
     pub gateways: GatewaySet,
     pub term: u64,
-    pub outline: Outline,
+    pub last_position: Position,
+    pub voters: Voters,
     /// Whether the sender has finished a recovery, and has no reason to distrust its disk since.
     pub is_recovered: bool,
     /// `None` while the sender's own is unconfirmed.
     pub sender_incarnation: Option<Incarnation>,
     pub receiver_incarnation: Option<Incarnation>,
+}
+
+/// Asks for the entries of the log that ends at `target`, after its last position within `bound`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Fetch {
+    pub target: Position,
+    /// A position of the sender's log, after which that has nothing in common with the target's.
+    pub bound: Position,
 }
 
 impl Status {

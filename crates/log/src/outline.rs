@@ -143,19 +143,18 @@ impl Outline {
         voters.unwrap_or_default()
     }
 
-    /// Returns the last position that both logs contain.
-    pub(crate) fn find_common_position(&self, other: &Self) -> Position {
-        // The common entries are a prefix, so a binary search finds its end.
-        let (mut common_index, mut max_index) = (0, self.last_index.min(other.last_index));
-        while common_index < max_index {
-            let middle = max_index - (max_index - common_index) / 2;
-            if other.contains(self.get_position(middle)) {
-                common_index = middle;
-            } else {
-                max_index = middle - 1;
+    /// Returns the last position whose term and index are at most those of `bound`. If another log has no
+    /// entry in common with this one after its position `bound`, it has none after the result either.
+    pub(crate) fn find_position_within(&self, bound: Position) -> Position {
+        let mut index = self.last_index.min(bound.index);
+        for (&marker_index, marker) in self.markers.range(..=index).rev() {
+            match *marker {
+                Marker::Term(term) if term > bound.term => index = marker_index - 1,
+                Marker::Term(_) => break,
+                Marker::Voters { .. } => {}
             }
         }
-        self.get_position(common_index)
+        self.get_position(index)
     }
 
     pub(crate) fn truncate(&mut self, last_index: u64) {
@@ -186,20 +185,32 @@ impl Outline {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use nexbridge_types::service::MAX_RELIABLE_MESSAGE_LENGTH;
 
-    /// A known issue: a `Status` holds the whole outline, and a gateway that cannot send it exits.
-    #[test]
-    #[should_panic(expected = "exceeds a message")]
-    fn outline_fits_a_message_after_any_number_of_elections() {
+    /// Each of `terms` is that of one entry.
+    fn build_outline(terms: &[u64]) -> Outline {
         let mut outline = Outline::default();
-        for term in 1..=200_000 {
-            outline.push(Some(Marker::Term(term)));
+        for &term in terms {
+            let is_new = outline.get_last_position().term != term;
+            outline.push(is_new.then_some(Marker::Term(term)));
         }
-        let length = postcard::to_extend(&outline, Vec::new()).unwrap().len();
-        assert!(
-            length <= MAX_RELIABLE_MESSAGE_LENGTH,
-            "an outline of {length} bytes exceeds a message"
-        );
+        outline
+    }
+
+    #[test]
+    fn alternating_bounds_end_at_the_last_common_position() {
+        for (own_terms, other_terms, expected_index) in [
+            (&[][..], &[1, 1][..], 0),
+            (&[1, 1], &[1, 1, 1, 2], 2),
+            (&[1, 1, 1, 1, 1], &[1, 1, 2], 2),
+            (&[1, 1, 2, 2, 4, 4, 6], &[1, 1, 1, 3, 3, 5, 5, 7], 2),
+            (&[2, 2], &[1, 3], 0),
+        ] {
+            let [own, other] = [own_terms, other_terms].map(build_outline);
+            let mut bound = own.get_last_position();
+            while !other.contains(bound) {
+                bound = own.find_position_within(other.find_position_within(bound));
+            }
+            assert_eq!(bound.index, expected_index, "{own_terms:?}");
+        }
     }
 }

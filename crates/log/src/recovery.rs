@@ -5,8 +5,8 @@
 //! all gateways cover its lost promises, provided that the other disks are intact.
 
 use crate::context::Context;
-use crate::message::{Body, Entry, Status, Suffix};
-use crate::outline::{Marker, Outline, Position};
+use crate::message::{Body, Entry, Fetch, Status, Suffix};
+use crate::outline::{Marker, Position};
 use crate::storage::Storage;
 use nexbridge_types::{GatewaySet, Instant};
 use rand::Rng;
@@ -30,7 +30,8 @@ pub(crate) enum Step {
     },
     Copying {
         source: u8,
-        target: Outline,
+        /// The outstanding request.
+        fetch: Fetch,
         term: u64,
     },
     /// A majority of the disks is empty, so even the newest log may lack committed entries.
@@ -157,22 +158,22 @@ impl Recovery {
             return Ok(());
         }
         // The own disk comes last, so that it wins a tie.
+        let outline = &context.state.outline;
+        let own_position = outline.get_last_position();
         let own_disk = (
             context.own_index,
             context.state.term,
-            &context.state.outline,
+            own_position,
+            outline.get_voters(),
         );
-        let disks = (answers
-            .iter()
-            .map(|(&index, status)| (index, status.term, &status.outline)))
-        .chain(std::iter::once(own_disk));
-        let (source, _, target) = (disks
-            .clone()
-            .max_by_key(|(_, _, outline)| outline.get_last_position()))
-        .expect("the own disk is among them");
+        let disks = (answers.iter())
+            .map(|(&index, status)| (index, status.term, status.last_position, status.voters))
+            .chain(std::iter::once(own_disk));
+        let (source, _, target, voters) = (disks.clone())
+            .max_by_key(|(_, _, position, _)| *position)
+            .expect("the own disk is among them");
         // An old manifest omits gateways that may hold the newest log.
         let known_bits = context.membership.gateways.0 | context.membership.retired.0;
-        let voters = target.get_voters();
         let is_confirmed =
             context.is_membership_confirmed || answers.values().any(|status| status.is_recovered);
         if !is_confirmed || voters.get_union().0 & !known_bits != 0 {
@@ -180,16 +181,16 @@ impl Recovery {
             self.deadline = now + PROBE_PERIOD;
             return Ok(());
         }
-        let last_term = target.get_last_position().term;
+        let last_term = target.term;
         let mut term = disks
             .clone()
-            .map(|(_, term, _)| term)
+            .map(|(_, term, ..)| term)
             .fold(last_term, u64::max);
-        let mut intact_bits = (disks.filter(|(_, term, _)| *term > 0))
-            .fold(0, |bits, (index, _, _)| bits | 1 << index);
+        let mut intact_bits = (disks.filter(|(_, term, ..)| *term > 0))
+            .fold(0, |bits, (index, ..)| bits | 1 << index);
         if let Some((bound_position, bound_term)) = self.promise_bound {
             term = term.max(bound_term);
-            if target.get_last_position() >= bound_position {
+            if target >= bound_position {
                 intact_bits |= 1 << context.own_index;
             }
         }
@@ -199,10 +200,13 @@ impl Recovery {
             self.deadline = now + BLOCKED_PROBE_PERIOD;
             return Ok(());
         }
-        (self.promise_bound).get_or_insert((target.get_last_position(), term));
+        (self.promise_bound).get_or_insert((target, term));
         self.step = Step::Copying {
             source,
-            target: target.clone(),
+            fetch: Fetch {
+                target,
+                bound: own_position,
+            },
             term,
         };
         self.continue_copying(now, context, storage)
@@ -212,27 +216,29 @@ impl Recovery {
         &mut self,
         now: Instant,
         peer: u8,
+        answered: Fetch,
         suffix: &Suffix,
         context: &mut Context,
         storage: &mut impl Storage,
     ) -> io::Result<()> {
-        let Step::Copying { source, target, .. } = &self.step else {
+        let Step::Copying { source, fetch, .. } = &mut self.step else {
             if matches!(self.step, Step::Probing { .. }) {
                 self.fetch_timeout = (2 * self.fetch_timeout).min(MAX_FETCH_TIMEOUT);
             }
             return Ok(());
         };
         // A delayed answer to an earlier fetch may belong to another log.
-        let is_part_of_target = target.contains(suffix.get_last_position());
-        if peer != *source
-            || !is_part_of_target
-            || suffix.previous != context.state.outline.find_common_position(target)
-        {
+        if peer != *source || answered != *fetch {
             return Ok(());
         }
-        context
-            .state
-            .write_entries(storage, suffix.previous.index, &suffix.entries)?;
+        let state = &mut context.state;
+        // A bound that both logs contain is their last common position, so only conflicting entries are replaced.
+        if state.outline.contains(suffix.previous) {
+            state.write_entries(storage, suffix.previous.index, &suffix.entries)?;
+            fetch.bound = state.outline.get_last_position();
+        } else {
+            fetch.bound = state.outline.find_position_within(suffix.previous);
+        }
         self.continue_copying(now, context, storage)
     }
 
@@ -244,22 +250,15 @@ impl Recovery {
     ) -> io::Result<()> {
         let &Step::Copying {
             source,
-            ref target,
+            fetch,
             term,
         } = &self.step
         else {
             unreachable!("the caller has checked the step");
         };
-        let last_position = target.get_last_position();
+        let last_position = fetch.target;
         if !context.state.outline.contains(last_position) {
-            let previous_index = context.state.outline.find_common_position(target).index;
-            context.send(
-                source,
-                Body::Fetch {
-                    target: last_position,
-                    previous_index,
-                },
-            );
+            context.send(source, Body::Fetch(fetch));
             self.deadline = now + self.fetch_timeout;
             return Ok(());
         }

@@ -3,7 +3,7 @@
 //! Two logs with a common position have the same entries up to it, so any replica can answer in any phase.
 
 use crate::context::Context;
-use crate::message::{Body, Entry, Suffix};
+use crate::message::{Body, Entry, Fetch, Suffix};
 use crate::outline::Position;
 use crate::storage::{DamagedCommand, Storage, catch_damage};
 use nexbridge_types::{GatewaySet, Instant};
@@ -27,8 +27,8 @@ pub(crate) struct Repair {
     unchecked: BTreeMap<u64, u64>,
     /// The gateways that have yet to answer a request.
     pub busy_peers: GatewaySet,
-    /// By gateway index, the target and the previous index of a `Fetch` that starts with a damaged command.
-    deferred_fetches: BTreeMap<u8, (Position, u64)>,
+    /// By gateway index, a `Fetch` that starts with a damaged command.
+    deferred_fetches: BTreeMap<u8, Fetch>,
     deadline: Instant,
 }
 
@@ -85,15 +85,15 @@ impl Context {
     pub fn answer_fetch(
         &mut self,
         peer: u8,
-        target: Position,
-        previous_index: u64,
+        fetch: Fetch,
         storage: &impl Storage,
     ) -> io::Result<()> {
         self.repair.deferred_fetches.remove(&peer);
-        if let Some(suffix) = self.read_requested_suffix(target, previous_index, storage)? {
-            self.send(peer, Body::Fetched(suffix));
-        } else if (self.repair.damaged).contains_key(&previous_index.saturating_add(1)) {
-            (self.repair.deferred_fetches).insert(peer, (target, previous_index));
+        let previous_index = self.state.outline.find_position_within(fetch.bound).index;
+        if let Some(suffix) = self.read_requested_suffix(fetch.target, previous_index, storage)? {
+            self.send(peer, Body::Fetched(fetch, suffix));
+        } else if (self.repair.damaged).contains_key(&(previous_index + 1)) {
+            self.repair.deferred_fetches.insert(peer, fetch);
         }
         Ok(())
     }
@@ -146,8 +146,8 @@ impl Context {
                 self.repair.damaged.insert(index, end);
             }
         }
-        for (peer, (target, previous_index)) in std::mem::take(&mut self.repair.deferred_fetches) {
-            self.answer_fetch(peer, target, previous_index, storage)?;
+        for (peer, fetch) in std::mem::take(&mut self.repair.deferred_fetches) {
+            self.answer_fetch(peer, fetch, storage)?;
         }
         let mut scanned_length = 0;
         while self.repair.damaged.is_empty()

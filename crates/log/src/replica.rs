@@ -96,9 +96,8 @@ impl Replica {
             Phase::Recovering(recovery) => match &recovery.step {
                 Step::Blocked => State::Blocked,
                 Step::Unconfirmed => State::Unconfirmed,
-                Step::Copying { target, .. } => State::Copying {
-                    remaining_entry_count: target.get_last_position().index
-                        - target.find_common_position(self.get_outline()).index,
+                Step::Copying { fetch, .. } => State::Copying {
+                    remaining_entry_count: fetch.target.index.saturating_sub(fetch.bound.index),
                 },
                 Step::Probing { .. } | Step::Finished => State::Probing {
                     awaited: recovery.get_awaited_gateways(&self.context),
@@ -286,20 +285,15 @@ impl Replica {
                     generation: context.membership.generation,
                     gateways: context.membership.gateways,
                     term: context.state.term,
-                    outline: context.state.outline.clone(),
+                    last_position: context.state.outline.get_last_position(),
+                    voters: context.state.outline.get_voters(),
                     is_recovered: context.state.is_recovered,
                     sender_incarnation: own_incarnation.filter(|_| !is_resuming),
                     receiver_incarnation: context.get_incarnation(peer),
                 };
                 context.send(peer, Body::Status(status));
             }
-            (
-                Body::Fetch {
-                    target,
-                    previous_index,
-                },
-                _,
-            ) => context.answer_fetch(peer, target, previous_index, storage)?,
+            (Body::Fetch(fetch), _) => context.answer_fetch(peer, fetch, storage)?,
             (
                 Body::RepairRequest {
                     target,
@@ -316,8 +310,8 @@ impl Replica {
             (Body::Status(status), Phase::Recovering(recovery)) => {
                 recovery.handle_status(now, peer, status, context, storage)?
             }
-            (Body::Fetched(suffix), Phase::Recovering(recovery)) => {
-                recovery.handle_fetched(now, peer, &suffix, context, storage)?
+            (Body::Fetched(fetch, suffix), Phase::Recovering(recovery)) => {
+                recovery.handle_fetched(now, peer, fetch, &suffix, context, storage)?
             }
             (_, Phase::Resuming(_) | Phase::Recovering(_)) => {}
             (body, Phase::Running(consensus)) => {

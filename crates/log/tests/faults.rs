@@ -1,9 +1,11 @@
 //! Runs replicas under seeded faults. Any message may arrive late, also after a restart of either end.
 
 use nexbridge_log::{Membership, MemoryStorage, Message, Replica, State, Storage};
+use nexbridge_types::service::MAX_RELIABLE_MESSAGE_LENGTH;
 use nexbridge_types::{GatewaySet, Instant};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_millis(50);
@@ -119,6 +121,12 @@ impl Cluster {
                     .unwrap();
             }
             while let Some(transmit) = replica.poll_transmit() {
+                let bytes = postcard::to_extend(&transmit.message, Vec::new()).unwrap();
+                assert!(
+                    bytes.len() <= MAX_RELIABLE_MESSAGE_LENGTH,
+                    "{} bytes exceed a message",
+                    bytes.len()
+                );
                 let mut arrival = now + self.delays[0];
                 if !self.delays[1].is_zero() && format!("{:?}", transmit.message).len() > 1500 {
                     arrival += self.delays[1];
@@ -523,4 +531,29 @@ fn leader_that_loses_the_only_copy_of_an_entry_is_replaced() {
     disk.remove_commands(index..index + 1);
     (0..3).for_each(|peer| leader.handle_new_session(cluster.now, peer));
     cluster.assert_progress();
+}
+
+#[test]
+fn outline_fits_a_message_after_any_number_of_elections() {
+    /// Has the encoding of the log's own type.
+    #[derive(serde::Serialize)]
+    enum Marker {
+        Term(u64),
+        Voters([u16; 2]),
+    }
+    let last_term = 200_000;
+    let mut markers = BTreeMap::from_iter((1..=last_term).map(|term| (term, Marker::Term(term))));
+    markers.insert(last_term + 1, Marker::Voters([0b111, 0]));
+    // The term, the last index, the markers, no incarnations and `is_recovered`.
+    let state = (last_term, last_term + 1, markers, 0_u8, true);
+    let state = postcard::from_bytes(&postcard::to_extend(&state, Vec::new()).unwrap()).unwrap();
+    let mut cluster = Cluster::new(0, 3);
+    for index in 0..2 {
+        cluster.disks[usize::from(index)]
+            .write_state(&state)
+            .unwrap();
+        cluster.restart(index);
+    }
+    cluster.run_for(8);
+    assert!(cluster.replicas[2].as_ref().unwrap().get_commit_index() > last_term);
 }
