@@ -44,6 +44,8 @@ pub(super) enum Command {
     },
     /// A rebuild would find the list with this sequence.
     Admission(u64),
+    /// Consecutive ones, after an outage.
+    Headers(Vec<Header>),
 }
 
 /// What reaches the log from a site.

@@ -22,6 +22,8 @@ const MATCH_TIMEOUT: Duration = Duration::from_secs(15);
 const MATCH_TIMEOUT_PER_SITE: Duration = Duration::from_micros(200);
 /// A restoration ends once no site has returned a newer receipt for this long.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// Of one command. A header takes under 200 bytes.
+const MAX_HEADER_COUNT: usize = 256;
 /// Further items wait in the inbox.
 const MAX_QUEUED_ITEM_COUNT: usize = 10_000;
 
@@ -203,8 +205,8 @@ impl Leader {
                 weight_revision,
             }));
         };
-        if current_interval > Some(cursor.interval) {
-            return Ok(Some(Command::Header(build_header(view, cursor, delivery)?)));
+        if let Some(end_interval) = current_interval.filter(|current| *current > cursor.interval) {
+            return build_header_command(view, cursor, end_interval, delivery).map(Some);
         }
         if let Some(command) = view.attendance.build_command(now, &view.book.exclusions) {
             return Ok(Some(command));
@@ -242,16 +244,33 @@ fn find_final_revision(view: &View<impl Store>, interval: Interval) -> u64 {
         .min(view.shared_revision)
 }
 
+/// Covers the first intervals from that of `cursor` up to `end_interval`.
+fn build_header_command(
+    view: &View<impl Store>,
+    mut cursor: Cursor,
+    end_interval: Interval,
+    delivery: &mut Delivery,
+) -> io::Result<Command> {
+    let (mut previous, mut headers) = (view.book.read_newest_header(view.store)?, Vec::new());
+    while cursor.interval < end_interval && headers.len() < MAX_HEADER_COUNT {
+        let header = build_header(view, cursor, previous, delivery)?;
+        (cursor, previous) = (Cursor::follow_header(&header), Some(header));
+        headers.push(header);
+    }
+    Ok(match headers[..] {
+        [header] => Command::Header(header),
+        _ => Command::Headers(headers),
+    })
+}
+
 fn build_header(
     view: &View<impl Store>,
     cursor: Cursor,
+    previous: Option<Header>,
     delivery: &mut Delivery,
 ) -> io::Result<Header> {
     let (manifest, parameters) = (view.manifest, &view.manifest.parameters);
-    let previous = view
-        .book
-        .read_newest_header(view.store)?
-        .filter(|header| header.period == cursor.period);
+    let previous = previous.filter(|header| header.period == cursor.period);
     let total_weight_kwh = previous.map_or_else(
         || manifest.sum_weights_kwh(cursor.weight_revision),
         |header| header.total_weight_kwh,

@@ -523,9 +523,7 @@ fn site_with_an_old_request_saves_soon_after_the_majority_returns() {
     }
 }
 
-/// A known issue: each header waits for the commit of its predecessor.
 #[test]
-#[should_panic(expected = "headers are missing")]
 fn headers_of_a_month_long_outage_are_issued_within_30_seconds() {
     let mut fleet = start_fleet(14);
     let interval_count = 31 * 288;
@@ -537,4 +535,19 @@ fn headers_of_a_month_long_outage_are_issued_within_30_seconds() {
         next_interval > Some(FIRST_INTERVAL + interval_count),
         "headers are missing"
     );
+    let headers = fleet
+        .get_pool(2)
+        .run_query(|queries| queries.list_periods());
+    let headers = Vec::from_iter(headers.unwrap().unwrap().iter().map(|header| header.value));
+    assert_eq!(
+        headers.len() as u32,
+        (next_interval.unwrap() - FIRST_INTERVAL).div_ceil(4)
+    );
+    for (period, header) in (0..).zip(headers) {
+        let first_interval = FIRST_INTERVAL + 4 * period;
+        assert_eq!(
+            (header.period, header.totals.first_interval),
+            (period, first_interval)
+        );
+    }
 }

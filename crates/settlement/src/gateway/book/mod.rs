@@ -92,6 +92,9 @@ impl Book {
                 weight_revision,
             }) => self.start(interval, weight_revision),
             Some(Command::Header(header)) => self.apply_header(store, &header)?,
+            Some(Command::Headers(headers)) => {
+                (headers.iter()).try_for_each(|header| self.apply_header(store, header))?
+            }
             Some(Command::Deadline(interval)) => self.apply_deadline(store, interval)?,
             Some(Command::Prices(list)) => self.apply_prices(store, &list.value)?,
             Some(Command::Publication(list)) => self.apply_publication(store, &list.value)?,

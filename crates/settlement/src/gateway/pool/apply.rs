@@ -67,6 +67,7 @@ impl<S: Store> Pool<S> {
                         }
                     }
                 }
+                Some(Command::Headers(headers)) => item_count += headers.len(),
                 Some(Command::BeginReportedRestoration { .. }) => {
                     self.awaited_sites = self.entry_sites.ids.iter().copied().collect();
                     self.links.send_to_sites(&Message::EvidenceRequest)
