@@ -23,5 +23,8 @@ The site verifies the certificate as before. If the newest receipt is undecided,
 
 One message per other gateway and unanswered request, while the log is not current.
 
-Still open: if only one site is emptied, the others count their distances up with delays of up to 8 s, and its requests circle among them. It got its receipts after 33 s.
-`single_emptied_site_reaches_a_gateway_without_a_log` is expected to fail.
+## One emptied site
+
+If only one site was emptied, the others counted their distances up with delays of up to 8 s, and its requests circled among them. It got its receipts after 33 s.
+Every fourth attempt of a request now follows the tree of the dispatch epochs, which has no loop and ends at a gateway. Counting faster would have multiplied
+the traffic of every island. `single_emptied_site_reaches_a_gateway_without_a_log` shows it; its sites now get the round report that real ones get. The cost is one byte per request.

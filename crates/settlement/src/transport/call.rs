@@ -50,7 +50,8 @@ impl Call {
 
     /// Returns the next attempt. Only the first carries a receipt. The second takes the same path, so
     /// it cannot overtake that receipt or reach a gateway that still lacks it. Later ones alternate
-    /// between a detour and a shortest path, and the detours start at each neighbor in turn.
+    /// between a detour and a shortest path, and the detours start at each neighbor in turn. Every
+    /// other shortest path is that of the epochs' tree, because distances that count up lead in circles.
     pub fn start_attempt(&mut self, now: Instant, site_count: u32) -> (Request, Route) {
         let attempt_index = self.attempt_count;
         self.attempt_count = attempt_index.saturating_add(1);
@@ -67,6 +68,7 @@ impl Call {
             seed: self.seed.wrapping_add(route_index / 2),
             detour_hop_count: (route_index % 2 * (1 + route_index / 2 % MAX_DETOUR_HOP_COUNT))
                 as u8,
+            follows_tree: route_index % 4 == 2,
         };
         let request = match &self.request {
             Request::Submit(receipt) if attempt_index > 0 => Request::Poll {

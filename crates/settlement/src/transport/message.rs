@@ -81,6 +81,8 @@ pub(crate) struct Route {
     pub seed: u32,
     /// This many further hops ignore the distances, to get away from a site that lies about its own.
     pub detour_hop_count: u8,
+    /// Whether it follows the tree of the dispatch epochs, which leads to a gateway while the distances are wrong.
+    pub follows_tree: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -40,6 +40,8 @@ pub(super) struct Routes {
     increase_deadline: Option<Instant>,
     increase_delay: Duration,
     is_changed: bool,
+    /// The next hop toward the gateway that starts the epochs.
+    pub tree_parent: Option<NodeId>,
 }
 
 impl Routes {
@@ -51,6 +53,7 @@ impl Routes {
             increase_deadline: None,
             increase_delay: MIN_INCREASE_DELAY,
             is_changed: false,
+            tree_parent: None,
         };
         routes.apply_manifest(manifest);
         routes
@@ -110,6 +113,12 @@ impl Routes {
         let candidates = self
             .iterate_candidates()
             .filter(|(id, _)| Some(*id) != source);
+        if route.follows_tree
+            && let Some((parent, _)) =
+                (candidates.clone()).find(|(id, _)| Some(*id) == self.tree_parent)
+        {
+            return Some((parent, route));
+        }
         let min_distance = candidates.clone().map(|(_, distance)| distance).min()?;
         let is_detour = route.detour_hop_count > 0 && min_distance > 0;
         let mut choices = candidates.filter(|(_, distance)| is_detour || *distance == min_distance);
@@ -118,6 +127,7 @@ impl Routes {
         let next_route = Route {
             seed: u32::from_le_bytes(*hash.as_bytes().first_chunk()?),
             detour_hop_count: route.detour_hop_count.saturating_sub(1),
+            ..route
         };
         Some((peer, next_route))
     }

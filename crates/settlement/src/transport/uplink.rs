@@ -336,6 +336,10 @@ impl Uplink {
                 self.flood_newest_header();
             }
             &ServiceEvent::LinkDown { peer } => self.routes.handle_link_change(peer, false, false),
+            ServiceEvent::Round(report) => {
+                let has_gateway = report.initiator.is_some_and(NodeId::is_gateway);
+                self.routes.tree_parent = report.parent.filter(|_| has_gateway);
+            }
             ServiceEvent::Message { peer, payload } => {
                 if let Some(message) = decode_tagged(TRANSPORT_TAG, payload) {
                     self.handle_message(now, *peer, message);

@@ -259,6 +259,31 @@ impl Fleet {
         }
     }
 
+    /// Tells each connected site its parent in a breadth-first tree from `initiator`, as a dispatch epoch does.
+    pub fn report_epoch_tree(&mut self, initiator: NodeId) {
+        let (mut reached, mut index) = (vec![initiator], 0);
+        while let Some(&parent) = reached.get(index) {
+            index += 1;
+            for (a, b) in self.manifest.links.clone() {
+                let child = if a == parent { b } else { a };
+                if [a, b].contains(&parent)
+                    && !reached.contains(&child)
+                    && !self.isolated.contains(&child)
+                {
+                    reached.push(child);
+                    if !child.is_gateway() {
+                        let report = RoundReport {
+                            initiator: Some(initiator),
+                            parent: Some(parent),
+                            ..RoundReport::default()
+                        };
+                        self.deliver_event(child, &ServiceEvent::Round(report));
+                    }
+                }
+            }
+        }
+    }
+
     pub fn run_for(&mut self, duration_s: u64) {
         (0..duration_s * 20).for_each(|_| self.run_tick());
     }

@@ -110,9 +110,8 @@ fn empty_gateway_forwards_requests_to_one_without_entry_sites() {
     assert_eq!(Vec::from_iter(sequences), [0, 1, 2]);
 }
 
-/// The other sites count their distances up slowly, and requests circle among them for over 30 s.
+/// The other sites count their distances up slowly, and requests circle among them meanwhile.
 #[test]
-#[should_panic(expected = "left: []")]
 fn single_emptied_site_reaches_a_gateway_without_a_log() {
     let mut fleet = start_fleet(12);
     for id in [NodeId(0), NodeId(6), get_gateway_id(2)] {
@@ -121,6 +120,7 @@ fn single_emptied_site_reaches_a_gateway_without_a_log() {
     fleet.restart_gateway(1, MemoryStore::default());
     fleet.run_for(5);
     fleet.wipe_site(NodeId(3));
+    fleet.report_epoch_tree(get_gateway_id(0));
     fleet.run_for(10);
     let sequences = fleet.sites[&NodeId(3)].saved.keys().copied();
     assert_eq!(Vec::from_iter(sequences), [0, 1, 2]);
