@@ -26,5 +26,5 @@ One message per other gateway and unanswered request, while the log is not curre
 ## One emptied site
 
 If only one site was emptied, the others counted their distances up with delays of up to 8 s, and its requests circled among them. It got its receipts after 33 s.
-Every fourth attempt of a request now follows the tree of the dispatch epochs, which has no loop and ends at a gateway. Counting faster would have multiplied
+Every fourth attempt of a request now follows the tree of the dispatch epochs, which has no loop and ends at a gateway. After a reply on it, the next requests start there. Counting faster would have multiplied
 the traffic of every island. `single_emptied_site_reaches_a_gateway_without_a_log` shows it; its sites now get the round report that real ones get. The cost is one byte per request.

@@ -32,18 +32,20 @@ pub(super) struct Call {
     /// The first attempt after which the period is longer.
     slow_attempt_index: u32,
     seed: u32,
+    starts_on_tree: bool,
     /// Each transmission that may still be answered.
     transmissions: VecDeque<Transmission>,
 }
 
 impl Call {
-    pub fn new(now: Instant, request: Request, seed: u32) -> Self {
+    pub fn new(now: Instant, request: Request, seed: u32, starts_on_tree: bool) -> Self {
         Self {
             request,
             deadline: now,
             attempt_count: 0,
             slow_attempt_index: FAST_ATTEMPT_COUNT,
             seed,
+            starts_on_tree,
             transmissions: VecDeque::new(),
         }
     }
@@ -68,7 +70,7 @@ impl Call {
             seed: self.seed.wrapping_add(route_index / 2),
             detour_hop_count: (route_index % 2 * (1 + route_index / 2 % MAX_DETOUR_HOP_COUNT))
                 as u8,
-            follows_tree: route_index % 4 == 2,
+            follows_tree: route_index % 4 == if self.starts_on_tree { 0 } else { 2 },
         };
         let request = match &self.request {
             Request::Submit(receipt) if attempt_index > 0 => Request::Poll {

@@ -72,6 +72,8 @@ pub struct Uplink {
     gateway_routes: GatewayRoutes,
     relay: Relay,
     calls: BTreeMap<CallKind, Call>,
+    /// Whether the last reply since `newest_header` has come along the epochs' tree.
+    prefers_tree: bool,
     newest_header: Option<Certified<Header>>,
     /// The neighbors that have `newest_header` in their current session.
     informed_peers: BTreeSet<NodeId>,
@@ -104,6 +106,7 @@ impl Uplink {
             gateway_routes: GatewayRoutes::default(),
             relay: Relay::default(),
             calls: BTreeMap::new(),
+            prefers_tree: false,
             newest_header: None,
             informed_peers: BTreeSet::new(),
             history: None,
@@ -318,8 +321,10 @@ impl Uplink {
     }
 
     fn start_call(&mut self, now: Instant, kind: CallKind, request: Request) {
-        self.calls
-            .insert(kind, Call::new(now, request, self.rng.random()));
+        self.calls.insert(
+            kind,
+            Call::new(now, request, self.rng.random(), self.prefers_tree),
+        );
     }
 
     /// Ignores the messages of other protocols on the channel.
@@ -470,6 +475,7 @@ impl Uplink {
         }
         self.newest_header = Some(header.clone());
         self.routes.reset_increase_delay();
+        self.prefers_tree = false;
         self.calls.values_mut().for_each(Call::resume_fast_attempts);
         self.events.push_back(Event::Header(header.clone()));
         self.informed_peers = source.into_iter().collect();
@@ -494,6 +500,7 @@ impl Uplink {
         let (Some((kind, transmission, request)), Some(reply)) = (answered, decode(body)) else {
             return;
         };
+        self.prefers_tree = transmission.route.follows_tree;
         let is_complete = match (request, reply) {
             (Request::Headers { first_interval }, Reply::Headers(headers)) => {
                 self.handle_headers(first_interval, &headers)
