@@ -456,3 +456,16 @@ fn ended_period_keeps_the_receipt_of_a_site_that_has_not_finished_it() {
     rebuild_log(&mut fleet);
     assert_eq!(find_period_acknowledgement(&mut fleet, 0, id, 0), expected);
 }
+
+#[test]
+fn gateway_that_replays_an_old_rebuild_names_no_awaited_site() {
+    let mut fleet = start_fleet(54);
+    rebuild_log(&mut fleet);
+    fleet.run_for(2 * INTERVAL_S);
+    fleet.restart_gateway(0, MemoryStore::default());
+    for _ in 0..200 {
+        fleet.run_tick();
+        assert_eq!(fleet.get_status(0).awaited_sites, []);
+    }
+    assert!(fleet.get_status(0).is_current);
+}

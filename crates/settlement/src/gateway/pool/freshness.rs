@@ -64,6 +64,11 @@ impl<S: Store> Pool<S> {
             && self.has_applied_log_since(compute_min_read_time(now))
     }
 
+    /// Unlike [`Self::is_recently_current`], it also holds during a restoration.
+    pub(super) fn has_recently_applied_commits(&self, now: Instant) -> bool {
+        self.freshness.current_time >= Some(compute_min_read_time(now))
+    }
+
     fn has_applied_log_since(&self, time: Instant) -> bool {
         self.freshness.current_time >= Some(time)
             && self.freshness.is_log_confirmed

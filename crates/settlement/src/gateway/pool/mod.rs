@@ -110,6 +110,8 @@ pub struct Pool<S> {
     /// Of the newest exclusion list that this gateway has sent to its neighbors.
     published_exclusion_sequence: u64,
     awaited_sites: Vec<NodeId>,
+    /// Whether `awaited_sites` may be those of an old restoration, which the gateway is replaying.
+    are_awaited_sites_stale: bool,
     /// Each with its submission time.
     price_lists: VecDeque<(Signed<PriceList>, Instant)>,
     price_replicas: PriceReplicas,
@@ -188,6 +190,7 @@ impl<S: Store> Pool<S> {
             attendance,
             published_exclusion_sequence: 0,
             awaited_sites: Vec::new(),
+            are_awaited_sites_stale: true,
             price_lists: VecDeque::new(),
             price_replicas: PriceReplicas::default(),
             receipt_replicas,
@@ -241,7 +244,11 @@ impl<S: Store> Pool<S> {
             is_restoring: self.book.progress.is_restoring,
             next_interval: self.book.progress.cursor.map(|cursor| cursor.interval),
             is_current: self.is_recently_current(now),
-            awaited_sites: self.awaited_sites.clone(),
+            awaited_sites: if self.are_awaited_sites_stale {
+                Vec::new()
+            } else {
+                self.awaited_sites.clone()
+            },
             is_log_confirmed: self.freshness.is_log_confirmed,
             voter_sets,
             responsive_gateways,
@@ -329,7 +336,7 @@ impl<S: Store> Pool<S> {
             self.links
                 .send_to_gateways(&PeerMessage::Revision(self.manifest.parameters.revision));
             self.report_attendance(now);
-            self.update_awaited_sites()?;
+            self.update_awaited_sites(now)?;
         }
         self.replicate_receipts(is_repeat_due)?;
         self.pass_to_leader(now, is_repeat_due)?;

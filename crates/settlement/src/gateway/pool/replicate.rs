@@ -167,7 +167,8 @@ impl<S: Store> Pool<S> {
     }
 
     /// A site that the authority has removed returns nothing.
-    pub(super) fn update_awaited_sites(&mut self) -> io::Result<()> {
+    pub(super) fn update_awaited_sites(&mut self, now: Instant) -> io::Result<()> {
+        self.are_awaited_sites_stale = !self.has_recently_applied_commits(now);
         self.awaited_sites = self
             .book
             .list_awaited_sites(&self.store, &self.entry_sites.ids)?;
