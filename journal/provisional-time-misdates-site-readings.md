@@ -7,4 +7,4 @@
 - **Rejected.** Reopening intervals would have to rewrite the stored readings and the neighbors' replicas. Holding the power until the time is established would make dispatch wait for settlement.
 - **Test.** `site_books_no_energy_by_a_provisional_time_that_its_own_clocks_contradict`
 - **Cost.** A rebooted site whose wall clock is slow enters service when the time is established, or 5 s after the provisional one. In the second case its energy is booked early until then.
-- **Remains.** A rebooted site whose own clock is as fast, or was reset, still follows a fast provisional time.
+- **Remains.** A rebooted site whose own clock is as fast still follows a fast provisional time. A reset clock has [its own entry](reset-clock-books-too-late.md).

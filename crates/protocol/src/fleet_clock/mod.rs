@@ -144,12 +144,22 @@ impl FleetClock {
             return Some(carried);
         }
         let own = self.estimate_time(now)?;
-        if own.source == TimeSource::Saved || time.0 <= own.time.0 + MIN_STEP_MS {
+        if own.source == TimeSource::Saved {
+            return None;
+        }
+        if time.0 <= own.time.0 + MIN_STEP_MS {
             return Some(time);
         }
         // The wall clock may be the wrong one, which an established time soon shows.
         let since = self.provisional_since.unwrap_or(now);
         (now - since >= PROVISIONAL_SAVE_DELAY).then_some(own.time)
+    }
+
+    /// See [`nexbridge_types::RoundReport::unverified_time`].
+    pub fn find_unverified_time(&self, now: Instant) -> Option<FleetTime> {
+        let is_unverified =
+            self.is_site && self.is_provisional && self.build_site_clock_time(now).is_none();
+        self.get_time(now).filter(|_| is_unverified)
     }
 
     /// Returns the last established time that this node has saved, if its boot clock carries it.

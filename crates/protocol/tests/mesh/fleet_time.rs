@@ -319,9 +319,8 @@ fn every_gateway_learns_what_most_site_clocks_show_whatever_its_provisional_time
     }
 }
 
-/// A known issue: neither of the site's clocks can contradict the gateway's.
+/// Neither of the site's clocks can contradict the gateway's.
 #[test]
-#[should_panic(expected = "the booking time is ahead")]
 fn site_with_a_reset_clock_books_no_energy_by_a_fast_provisional_time() {
     let mut network = start_ring(6, 1);
     network.partition(&[0, 6]);
@@ -336,6 +335,8 @@ fn site_with_a_reset_clock_books_no_energy_by_a_fast_provisional_time() {
             assert!(error_ms < 200, "the booking time is ahead by {error_ms} ms");
         }
     }
+    let round = network.hosts[0].observer.round.unwrap();
+    assert!(round.unverified_time.is_some() && round.is_in_service);
 }
 
 #[test]

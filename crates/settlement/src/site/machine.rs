@@ -5,6 +5,7 @@ use super::clearing::{Clearing, SignedLink};
 use super::draft::Draft;
 use super::headers::{HeaderBatch, HeaderBuffer};
 use super::meter::{ChargeMask, Limits, MAX_READING_GAP_MS};
+use super::recorder::Recorder;
 use super::replicas::Replicas;
 use super::retirement::Retirement;
 use super::timer::{Task, Timer};
@@ -17,8 +18,8 @@ use crate::{
 };
 use ed25519_dalek::SigningKey;
 use nexbridge_types::{
-    BatteryReading, Channel, FleetTime, Instant, NodeManifest, SecretKey, Service, ServiceEvent,
-    ServiceOutput, Signed,
+    BatteryReading, Channel, FleetTime, Instant, NodeManifest, RoundReport, SecretKey, Service,
+    ServiceEvent, ServiceOutput, Signed,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -348,6 +349,19 @@ impl SiteSettlement {
             && self.account.is_newer(next_sequence + 1)
     }
 
+    fn handle_round(&mut self, now: Instant, report: &RoundReport) {
+        self.undated_readings.has_unverified_time |= report.unverified_time.is_some();
+        // The log has reached the interval after its newest header. A new site needs a time for its first receipt.
+        let is_bookable = |time: &FleetTime| match self.uplink.get_newest_interval() {
+            Some(interval) => self.schedule.get_interval(*time) <= interval.saturating_add(1),
+            None => self.is_store_open && !self.is_enrolled,
+        };
+        let time = report
+            .fleet_time
+            .or(report.unverified_time.filter(is_bookable));
+        self.clock = time.map(|time| Clock(now, time)).or(self.clock);
+    }
+
     fn handle_battery(&mut self, now: Instant, reading: Option<&BatteryReading>) {
         if let Some(reading) = reading.filter(|_| self.clock.is_none()) {
             self.undated_readings.handle_reading(now, reading);
@@ -461,7 +475,7 @@ impl SiteSettlement {
             self.replica_deadline = Some(now + REPLICA_TIMEOUT);
             self.restoration = Restoration::Waiting {
                 deadline: now + RESTORE_TIMEOUT,
-                battery_readings: Vec::from_iter(self.undated_readings.take_highest_reading()),
+                battery_readings: self.undated_readings.take_readings(),
             };
         }
         let Restoration::Waiting {
@@ -482,7 +496,13 @@ impl SiteSettlement {
         let mut readings = self.replicas.take_restored_readings();
         let undated = &self.undated_readings;
         readings.extend(undated.date_earlier_sample(now, clock.read(now), self.schedule));
+        let open_interval = account.recorder.as_ref().map(Recorder::get_open_interval);
         account.restore_readings(readings);
+        if let (Some(recorder), Some(interval)) = (&mut account.recorder, open_interval)
+            && undated.is_earlier_time_unknown()
+        {
+            recorder.mark_as_estimated(interval);
+        }
         for (read_at, reading) in battery_readings {
             let time = clock.read(*read_at);
             if let Some(recorder) = account
@@ -668,13 +688,18 @@ impl SiteSettlement {
         if self.has_newest_receipt && !self.account.is_behind_neighbors() {
             (self.replicas).send_checkpoints(self.account.get_checkpoints());
         }
-        if let Some(sample) = (self.undated_readings).take_due_sample(now, self.clock.is_some()) {
+        let last_dated_time = (self.account.get_unacknowledged_readings())
+            .and_then(|readings| Some(readings.last()?.end.time));
+        if let Some(sample) =
+            (self.undated_readings).take_due_sample(now, self.clock.is_some(), last_dated_time)
+        {
             self.account.store_undated_sample(sample);
         }
         self.are_replicas_due |= self.replicas.take_expired_deadline(now);
         (self.outputs).extend(std::iter::from_fn(|| self.replicas.poll_output()));
         // Energy that moved earlier would be in no receipt if the disk were lost.
-        let is_power_held = self.clock.is_none() || !self.is_enrolled;
+        let has_time = self.clock.is_some() || self.undated_readings.has_unverified_time;
+        let is_power_held = !has_time || !self.is_enrolled;
         if self.is_power_held.replace(is_power_held) != Some(is_power_held) {
             self.outputs
                 .push_back(ServiceOutput::HoldPower(is_power_held));
@@ -691,9 +716,7 @@ impl Service for SiteSettlement {
         self.uplink.handle_event(now, event);
         self.replicas.handle_event(now, event);
         match event {
-            ServiceEvent::Round(report) => {
-                self.clock = (report.fleet_time.map(|time| Clock(now, time))).or(self.clock);
-            }
+            ServiceEvent::Round(report) => self.handle_round(now, report),
             ServiceEvent::TimeEstimate(time) => self.clock = Some(Clock(now, *time)),
             ServiceEvent::Battery(reading) => self.handle_battery(now, reading.as_ref()),
             ServiceEvent::Message { peer, payload } => {

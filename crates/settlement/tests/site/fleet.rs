@@ -37,6 +37,8 @@ pub struct Site {
     pub has_zero_registers: bool,
     pub is_battery_silent: bool,
     pub has_fleet_time: bool,
+    /// If set, the wall clock is reset at each start, and the site has only an unverified time that is this far ahead.
+    pub unverified_lead_s: Option<u64>,
 }
 
 impl Site {
@@ -97,6 +99,7 @@ impl Fleet {
             has_zero_registers: false,
             is_battery_silent: false,
             has_fleet_time: true,
+            unverified_lead_s: None,
         }));
         let nameplate = Nameplate {
             capacity: Energy(1_000_000),
@@ -187,7 +190,10 @@ impl Fleet {
     pub fn start_site(&mut self, index: usize) {
         let (id, site) = (NodeId(index as u32), &mut self.sites[index]);
         let manifest = self.manifest.build_node_manifest(id).unwrap();
-        let wall_time = FleetTime(self.now.0 / 1_000 + WALL_CLOCK_ERROR_MS);
+        let wall_time = match site.unverified_lead_s {
+            Some(_) => FleetTime(0),
+            None => FleetTime(self.now.0 / 1_000 + WALL_CLOCK_ERROR_MS),
+        };
         let mut machine =
             SiteSettlement::new(&site.secret, &manifest, self.rng.random(), wall_time);
         machine.add_statement_roots(&site.statement_roots);
@@ -313,8 +319,11 @@ impl Fleet {
 
     fn report_second(&mut self, id: NodeId) {
         let has_fleet_time = (self.sites.get(id.0 as usize)).is_none_or(|site| site.has_fleet_time);
+        let lead_s = (self.sites.get(id.0 as usize)).and_then(|site| site.unverified_lead_s);
         let report = RoundReport {
-            fleet_time: has_fleet_time.then_some(FleetTime(self.now.0 / 1_000)),
+            fleet_time: (has_fleet_time && lead_s.is_none())
+                .then_some(FleetTime(self.now.0 / 1_000)),
+            unverified_time: lead_s.map(|lead_s| FleetTime(self.now.0 / 1_000 + lead_s * 1_000)),
             metered_power: Power(1_500_000),
             site_count: SITE_COUNT as u32,
             ..RoundReport::default()

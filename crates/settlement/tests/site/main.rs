@@ -114,6 +114,52 @@ fn meter_reset_and_crashes_before_a_wiped_site_has_the_time_lose_no_energy() {
     fleet.assert_billed_once(1);
 }
 
+/// Site 1 reboots with a reset clock, and runs until 68 s with an unverified time.
+fn run_with_unverified_time(lead_s: u64) -> Fleet {
+    let mut fleet = Fleet::start();
+    fleet.run_until(25.5);
+    fleet.sites[1].unverified_lead_s = Some(lead_s);
+    fleet.start_site(1);
+    fleet.run_until(68.0);
+    fleet
+}
+
+#[test]
+fn site_divides_the_energy_of_an_unverified_time_by_the_true_intervals() {
+    for (lead_s, expected_interval) in [(0, 5), (86_400, 1)] {
+        let mut fleet = run_with_unverified_time(lead_s);
+        let saved_interval = fleet.sites[1]
+            .machine
+            .as_ref()
+            .unwrap()
+            .get_saved_interval();
+        assert_eq!(saved_interval, Some(expected_interval));
+        fleet.sites[1].unverified_lead_s = None;
+        fleet.run_until(80.0);
+        fleet.settle_all_energy();
+        fleet.assert_billed_once(1);
+        assert_eq!(fleet.sites[1].list_billed_wh()[3..8], [1_000; 5]);
+    }
+}
+
+#[test]
+fn second_reboot_with_an_unverified_time_keeps_the_energy_as_an_estimate() {
+    let mut fleet = run_with_unverified_time(86_400);
+    fleet.sites[1].rate_wh = 0;
+    fleet.run_until(80.0);
+    fleet.sites[1].reset_wh = fleet.sites[1].discharged_wh;
+    fleet.start_site(1);
+    fleet.sites[1].unverified_lead_s = None;
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    let statements = fleet.sites[1].list_statements();
+    assert!(
+        statements
+            .iter()
+            .any(|statement| statement.estimated_intervals != 0)
+    );
+}
+
 #[test]
 fn undated_sample_of_an_old_disk_is_not_billed_again() {
     let mut fleet = crash_after_undated_reset();
