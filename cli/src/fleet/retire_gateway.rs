@@ -4,7 +4,8 @@ use super::change::ChangeOptions;
 use anyhow::{Result, ensure};
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::authority::Authority;
-use nexbridge_settlement::gateway::{Membership, is_quorum};
+use nexbridge_gateway::client::GatewayClient;
+use nexbridge_settlement::gateway::{MAX_READ_INDEX_AGE, Membership, is_quorum};
 use nexbridge_types::{GatewaySet, NodeId};
 use std::time::{Duration, Instant};
 
@@ -22,60 +23,104 @@ pub fn wait_for_remaining_quorum(id: NodeId, options: &ChangeOptions) -> Result<
         Err(_) if options.no_publish => return Ok(()),
         client => client?,
     };
-    let parse_gateways = |names: &Vec<String>| {
-        GatewaySet::from_iter(names.iter().filter_map(|name| name.parse().ok()))
-    };
     let deadline = Instant::now() + QUORUM_TIMEOUT;
+    let mut safe_since = None;
     loop {
-        let statuses = Vec::from_iter(
-            (0..client.get_gateway_count())
-                .filter_map(|index| client.fetch_settlement_status(index).ok()),
-        );
-        // A gateway that has not copied the log knows no voters.
-        let are_voters_known = statuses.len() == client.get_gateway_count()
-            || statuses.iter().any(|status| !status.voter_sets.is_empty());
-        ensure!(
-            are_voters_known || options.no_publish,
-            "no gateway with the settlement log answers, so it may stop without {id}; repeat the command once one does, or pass --force"
-        );
-        let Some(status) = statuses.iter().find(|status| {
-            let voter_sets = Vec::from_iter(status.voter_sets.iter().map(parse_gateways));
-            is_needed_for_quorum(
-                retiring,
-                &voter_sets,
-                parse_gateways(&status.responsive_gateways),
-                membership.retired,
-            )
-        }) else {
+        let reports = fetch_reports(&client);
+        let Some(known) = reports.iter().find(|report| !report.voter_sets.is_empty()) else {
+            ensure!(
+                options.no_publish
+                    || reports.len() == membership.gateways.iterate_indexes().count(),
+                "no gateway with the settlement log answers, so it may stop without {id}; repeat the command once one does, or pass --force"
+            );
             return Ok(());
         };
+        let now = Instant::now();
+        safe_since = can_continue_without(retiring, &reports, membership.retired)
+            .then_some(safe_since.unwrap_or(now));
+        // A gateway that has just failed still counts as responsive.
+        let silent_bits = membership.gateways.0 & !retiring.0 & !find_log_holders(&reports).0;
+        let may_be_outdated = (reports.iter()).any(|report| report.responsive.0 & silent_bits != 0);
+        if safe_since.is_some_and(|since| !may_be_outdated || now - since > MAX_READ_INDEX_AGE) {
+            return Ok(());
+        }
         ensure!(
-            Instant::now() < deadline,
+            now < deadline || safe_since.is_some(),
             "the settlement log would stop without {id}: its voters are {}, and {} take part in it; start the other gateways and repeat the command once they are `running`, or pass --force",
-            status.voter_sets[0].join(", "),
-            status.responsive_gateways.join(", ")
+            format_gateways(known.voter_sets[0]),
+            format_gateways(known.responsive)
         );
         std::thread::sleep(POLL_PERIOD);
     }
 }
 
-/// A log that has no quorum as it is does not depend on `retiring`.
-fn is_needed_for_quorum(
-    retiring: GatewaySet,
-    voter_sets: &[GatewaySet],
+/// What one gateway says about the log.
+struct LogReport {
+    /// Contains only that gateway.
+    sender: GatewaySet,
+    /// Empty if it has no log.
+    voter_sets: Vec<GatewaySet>,
     responsive: GatewaySet,
-    retired: GatewaySet,
-) -> bool {
-    let has_quorum = |retired_bits: u16| {
-        (voter_sets.iter()).all(|voters| {
-            is_quorum(
-                GatewaySet(responsive.0 & !retired_bits),
-                *voters,
-                GatewaySet(retired_bits),
-            )
-        })
+}
+
+fn fetch_reports(client: &GatewayClient) -> Vec<LogReport> {
+    let parse_gateways = |names: &Vec<String>| {
+        GatewaySet::from_iter(names.iter().filter_map(|name| name.parse().ok()))
     };
-    has_quorum(retired.0) && !has_quorum(retired.0 | retiring.0)
+    let statuses = client.fetch_all_statuses().into_iter().enumerate();
+    Vec::from_iter(statuses.filter_map(|(index, status)| {
+        let sender = parse_gateways(&vec![status.ok()?.gateway]);
+        let status = client.fetch_settlement_status(index).ok()?;
+        Some(LogReport {
+            sender,
+            voter_sets: status.voter_sets.iter().map(parse_gateways).collect(),
+            responsive: parse_gateways(&status.responsive_gateways),
+        })
+    }))
+}
+
+fn format_gateways(gateways: GatewaySet) -> String {
+    let ids = gateways.iterate_indexes().map(NodeId::from_gateway_index);
+    match Vec::from_iter(ids.map(|id| id.to_string())).join(", ") {
+        names if names.is_empty() => "none".into(),
+        names => names,
+    }
+}
+
+fn find_log_holders(reports: &[LogReport]) -> GatewaySet {
+    let holders = reports
+        .iter()
+        .filter(|report| !report.voter_sets.is_empty());
+    GatewaySet(holders.fold(0, |bits, report| bits | report.sender.0))
+}
+
+/// Whether a gateway shows a quorum without `retiring`, and none has a quorum only with it.
+fn can_continue_without(retiring: GatewaySet, reports: &[LogReport], retired: GatewaySet) -> bool {
+    let has_quorum = |report: &LogReport, available_bits: u16, retired_bits: u16| {
+        let available = GatewaySet(available_bits & !retired_bits);
+        !report.voter_sets.is_empty()
+            && (report.voter_sets.iter())
+                .all(|voters| is_quorum(available, *voters, GatewaySet(retired_bits)))
+    };
+    let is_running =
+        (reports.iter()).any(|report| (report.sender.0 | report.responsive.0) & retiring.0 != 0);
+    // After their reboot, the others take no part until a lost gateway is retired.
+    let waiting_bits = if is_running {
+        0
+    } else {
+        find_log_holders(reports).0
+    };
+    let can_continue = |report: &LogReport| {
+        has_quorum(
+            report,
+            report.responsive.0 | waiting_bits,
+            retired.0 | retiring.0,
+        )
+    };
+    reports.iter().any(can_continue)
+        && (reports.iter()).all(|report| {
+            can_continue(report) || !has_quorum(report, report.responsive.0, retired.0)
+        })
 }
 
 #[cfg(test)]
@@ -83,24 +128,34 @@ mod tests {
     use super::*;
 
     #[test]
-    fn g0_is_needed_only_while_the_others_are_no_quorum() {
-        for (voters, responsive, retired, is_expected) in [
-            (0b001, 0b011, 0b000, true),
-            (0b011, 0b011, 0b000, false),
-            (0b111, 0b011, 0b000, true),
-            (0b111, 0b111, 0b100, true),
-            (0b111, 0b110, 0b000, false),
-            (0b111, 0b100, 0b000, false),
+    fn g0_can_retire_only_while_the_others_are_a_quorum() {
+        for (senders, voters, responsive, retired, is_expected) in [
+            (0b011, 0b001, 0b011, 0b000, false),
+            (0b011, 0b011, 0b011, 0b000, true),
+            (0b011, 0b111, 0b011, 0b000, false),
+            (0b111, 0b111, 0b111, 0b100, false),
+            (0b110, 0b111, 0b110, 0b000, true),
+            (0b100, 0b111, 0b100, 0b000, false),
+            // It is the only voter that runs.
+            (0b001, 0b111, 0b001, 0b000, false),
+            // The others have rebooted, and wait for it.
+            (0b110, 0b111, 0b000, 0b000, true),
+            (0b111, 0b111, 0b000, 0b000, false),
         ] {
-            let is_needed = is_needed_for_quorum(
-                GatewaySet(1),
-                &[GatewaySet(voters)],
-                GatewaySet(responsive),
-                GatewaySet(retired),
-            );
+            let reports =
+                Vec::from_iter(
+                    GatewaySet(senders)
+                        .iterate_indexes()
+                        .map(|index| LogReport {
+                            sender: GatewaySet(1 << index),
+                            voter_sets: vec![GatewaySet(voters)],
+                            responsive: GatewaySet(responsive),
+                        }),
+                );
             assert_eq!(
-                is_needed, is_expected,
-                "{voters:b}, {responsive:b}, {retired:b}"
+                can_continue_without(GatewaySet(1), &reports, GatewaySet(retired)),
+                is_expected,
+                "{senders:b}, {voters:b}, {responsive:b}, {retired:b}"
             );
         }
     }

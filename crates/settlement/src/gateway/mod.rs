@@ -42,7 +42,7 @@ mod tunnels;
 
 pub(crate) use book::is_genuine_exclusion_replica;
 pub use nexbridge_log::{Membership, is_quorum};
-pub use pool::{Pool, PoolStatus, build_withdrawal};
+pub use pool::{MAX_READ_INDEX_AGE, Pool, PoolStatus, build_withdrawal};
 pub use prices::{MAX_PRICE_CHANGE_COUNT, PriceChange, PriceError, PriceList, PriceOutcome};
 pub use queries::Queries;
 pub use store::{MemoryStore, Store};

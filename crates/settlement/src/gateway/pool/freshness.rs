@@ -15,7 +15,7 @@ use std::time::Duration;
 
 const READ_INDEX_PERIOD: Duration = Duration::from_millis(400);
 /// A gateway whose newest applied read index is older no longer reports that it is current.
-const MAX_READ_INDEX_AGE: Duration = Duration::from_secs(5);
+pub const MAX_READ_INDEX_AGE: Duration = Duration::from_secs(5);
 /// A site shows any further one again.
 const MAX_UNKNOWN_ACKNOWLEDGEMENT_COUNT: usize = 64;
 

@@ -6,6 +6,8 @@ mod propose;
 mod receive;
 mod replicate;
 
+pub use freshness::MAX_READ_INDEX_AGE;
+
 use super::attendance::Attendance;
 use super::book::{Book, Decision};
 use super::certificates::Certifier;
