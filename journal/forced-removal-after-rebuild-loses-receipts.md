@@ -18,3 +18,6 @@ would fill their 40,000 files in ten months at 4,000 sites.
 
 **Cost.** At 4,000 sites, 167 files per entry site and period. An entry site stops taking members' receipts at 30,000, which is after
 15 years at that size and 7 months at 100,000 sites. Receipts of the running period remain only in the member's ledger.
+
+**A site that fails after its report.** A model tester read in the code that such a site's replicas were not fetched until it was retired, so an ended period lacked its receipt.
+The log now also fetches those that a site has yet to return. `ended_period_keeps_the_receipt_of_a_site_that_fails_while_it_returns_newer_ones` shows it.

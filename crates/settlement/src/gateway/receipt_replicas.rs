@@ -233,7 +233,7 @@ fn ends_period(store: &impl Store, row: &ReceiptRow) -> io::Result<bool> {
     )
 }
 
-/// Whether a rebuilt log lacks the receipt with `key` and `sequence`, and its site will not return it now.
+/// Whether a rebuilt log lacks the receipt with `key` and `sequence`, and its site may not return it.
 pub(super) fn is_replica_needed(
     store: &impl Store,
     book: &Book,
@@ -252,10 +252,16 @@ pub(super) fn is_replica_needed(
     let last_sequence = CHAINS
         .get(store, [site.0, 0])?
         .map(|chain| chain.last_sequence);
-    let is_lost_at_site = (UNRETURNED_SEQUENCES.get(store, [site.0, 0])?)
-        .is_some_and(|unreturned| unreturned < Some(sequence))
+    let unreturned = UNRETURNED_SEQUENCES.get(store, [site.0, 0])?;
+    // The site may fail before it gets to the receipt.
+    let is_unreturned = unreturned.flatten() >= Some(sequence);
+    let is_lost_at_site = unreturned.is_some_and(|unreturned| unreturned < Some(sequence))
         && (book.progress.is_restoring || last_sequence > Some(sequence));
-    if !(is_lost_at_site || is_retired(manifest, site) || book.lacks_report(store, site)?) {
+    if !(is_unreturned
+        || is_lost_at_site
+        || is_retired(manifest, site)
+        || book.lacks_report(store, site)?)
+    {
         return Ok(false);
     }
     Ok(match read_period_receipt(store, site, period)? {

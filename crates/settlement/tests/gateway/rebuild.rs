@@ -469,3 +469,26 @@ fn gateway_that_replays_an_old_rebuild_names_no_awaited_site() {
     }
     assert!(fleet.get_status(0).is_current);
 }
+
+#[test]
+fn ended_period_keeps_the_receipt_of_a_site_that_fails_while_it_returns_newer_ones() {
+    let (mut fleet, id) = (start_fleet(55), NodeId(3));
+    fleet.run_for(5 * INTERVAL_S);
+    let expected = find_period_acknowledgement(&mut fleet, 0, id, 0);
+    assert_eq!(expected.unwrap().sequence, 4);
+    fleet.sites.get_mut(&id).unwrap().withheld_sequence = Some(5);
+    fleet.run_for(1);
+    // The holders of its replicas return after its report.
+    isolate_sites(&mut fleet, |other| other % 2 == 0 && other != 0);
+    fleet
+        .sites
+        .get_mut(&NodeId(0))
+        .unwrap()
+        .log_replicas
+        .clear();
+    fleet.restart_site(NodeId(0));
+    rebuild_log(&mut fleet);
+    isolate_sites(&mut fleet, |other| other == id.0);
+    fleet.run_for(2 * INTERVAL_S);
+    assert_eq!(find_period_acknowledgement(&mut fleet, 0, id, 0), expected);
+}
