@@ -22,8 +22,10 @@ neighbors can now store the list instead, and a rebuild skips an excluded site o
 | The same, with a default header for that case | A stored proposal does not show which of the two was signed, and prices and period ends need the same treatment |
 | Take the neighbors' word that the site was down | It may have returned while they were cut off |
 
-A site that vanishes less than 5 s before the gateways, or after them, still stalls all settlement. The running nodes are then in the
-same state as if it had saved one more interval alone with the gateways.
+A site that vanishes less than 5 s before the gateways, or after them, still stalls all settlement. No design can avoid that. In one run, the
+site and the gateways' disks vanish together. In another, they are first cut off from all other sites, the site saves one more interval, as it
+must, and then they vanish. All remaining nodes see the same in both. A rebuild that issued that interval's header would contradict a saved one in the
+second run, so it waits in both, and names the site.
 
 **Test.** `rebuild_does_not_wait_for_an_entry_site_that_was_absent_before_the_loss`,
 `neighbors_admit_an_excluded_entry_site_while_all_others_are_down`, `successors_of_all_gateways_wait_for_a_former_entry_site` and
