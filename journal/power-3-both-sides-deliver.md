@@ -32,3 +32,10 @@ takeover's result at the old time.
 |---|---|---|
 | 700000 to 700399 | 5 | 4 |
 | 710000 to 710219, `--inverters` | 29 | 30 |
+
+**Why no timing closes the open case.** Let the island export a flow `L` far above the command, which P2 demands, and the majority absorb it.
+If the majority stops absorbing first, the fleet exports `L`. If the island stops first, the fleet imports `L`. So both must stop at one instant, and they cannot
+exchange messages. They could only derive it from the last announcement that both have heard. But take a cut just before an announcement crosses it, and one just
+after, before any reply. The majority sees the same in both, and the island's last announcement differs by a period. One of the two cases therefore
+misses by half a period or more. A slow ramp would divide that error, but a crash looks the same to the majority, and P1 gives it 3 s. Only limiting the flows to the
+command would avoid it, and then a fleet would never balance at a command of zero. P1 binds from 3 s after the fault.

@@ -24,7 +24,6 @@ A single site always falls back: an instance that seemed to have converged was 1
 My first version also let islands fall back. A returning one then delivered its share beside the majority's totals: 182% of the command.
 `island_that_returns_does_not_deliver_beside_totals_that_omit_it` guards that.
 
-**Open.** Such a fleet does not balance: `diffuse_balances_on_a_ring`. After a partition that takes its initiator, the majority needs a new term
-and a whole instance, up to 15 s, where it had delivered nothing until the partition's end: `diffuse_recovers_in_time_from_a_partition`.
+**Open.** Such a fleet does not balance: `diffuse_balances_on_a_ring`. [A later fix](diffuse-late-after-faults.md) ends the delay after a partition.
 
 **Cost.** None.

@@ -243,6 +243,10 @@ impl Command {
         is_continued
     }
 
+    pub fn is_in_fallback(&self, time: Instant) -> bool {
+        self.fallback_period.contains(&time)
+    }
+
     /// Returns whether the site has followed the epochs' leases until `time`.
     pub fn end_fallback(&mut self, time: Instant) -> bool {
         let is_active = self.fallback_period.end > time;

@@ -111,6 +111,7 @@ impl HostileNeighbor {
             is_fleet_active: false,
             stop_sequence: None,
             superseded_before: None,
+            fallback: Default::default(),
             is_time_provisional: false,
             initiator: NodeId(0),
             unit_exponent: unit.exponent,

@@ -195,15 +195,66 @@ fn diffuse_recovers_in_time_from_two_faults_within_four_seconds() {
             duration_s: None,
             value: None,
         }));
-        let options = SimulationOptions {
-            seed: seed.into(),
-            ..SimulationOptions::default()
-        };
-        let outcome = Simulation::new(&scenario, options).unwrap().finish();
-        let report = check_promises(&scenario, &outcome.traces);
-        let mut rules = report.promises.iter().flat_map(|promise| &promise.rules);
-        let rule = rules.find(|rule| rule.name == "power_tolerance").unwrap();
-        assert_eq!(rule.verdict, Verdict::Pass, "seed {seed}: {}", rule.reason);
+        assert_recovers_in_time(&scenario, seed.into());
+    }
+}
+
+fn assert_recovers_in_time(scenario: &Scenario, seed: u64) {
+    let options = SimulationOptions {
+        seed,
+        ..SimulationOptions::default()
+    };
+    let outcome = Simulation::new(scenario, options).unwrap().finish();
+    let report = check_promises(scenario, &outcome.traces);
+    let mut rules = report.promises.iter().flat_map(|promise| &promise.rules);
+    let rule = rules.find(|rule| rule.name == "power_tolerance").unwrap();
+    assert_eq!(rule.verdict, Verdict::Pass, "seed {seed}: {}", rule.reason);
+}
+
+#[test]
+fn diffuse_recovers_in_time_from_a_partition() {
+    for seed in 0..8 {
+        let scenario = generate_scenario(&GeneratorOptions {
+            site_count: 30,
+            seed,
+            settings: Settings {
+                duration_s: 100.0,
+                finish: Finish::Diffuse,
+                ..Settings::default()
+            },
+            fault_presets: vec![FaultPreset::Partition],
+            ..GeneratorOptions::default()
+        })
+        .unwrap();
+        assert_recovers_in_time(&scenario, seed);
+    }
+}
+
+#[test]
+fn diffuse_recovers_in_time_from_a_pause_on_a_ring() {
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: 30,
+        settings: Settings {
+            duration_s: 45.0,
+            finish: Finish::Diffuse,
+            ..Settings::default()
+        },
+        pattern: SetpointPattern::Constant,
+        peak_mw: Some(2.0),
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    let pairs = (0..30_u32).flat_map(|id| [1, 2].map(|step| (id, (id + step) % 30)));
+    scenario.links = Vec::from_iter(pairs.map(|(a, b)| (NodeId(a.min(b)), NodeId(a.max(b)))));
+    for seed in 0..24_u32 {
+        scenario.faults = vec![Fault {
+            time_s: 12.0 + 0.4 * f64::from(seed),
+            action: FaultAction::Pause,
+            nodes: vec![NodeId(seed)],
+            duration_s: Some(2.0),
+            value: None,
+        }];
+        assert_recovers_in_time(&scenario, seed.into());
     }
 }
 

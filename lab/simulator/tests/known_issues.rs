@@ -3,8 +3,8 @@
 //! A change of the protocol redraws every run, so each test takes several runs and stops at the first that fails.
 
 use nexbridge_scenario::{
-    Fault, FaultAction, FaultPreset, GeneratorOptions, Scenario, SetpointPattern, Settings,
-    Verdict, check_promises, generate_scenario,
+    Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, Settings, Verdict,
+    check_promises, generate_scenario,
 };
 use nexbridge_simulator::campaign::{Campaign, generate_random_scenario};
 use nexbridge_simulator::{Simulation, SimulationOptions};
@@ -98,6 +98,16 @@ fn status_states_the_power_of_field_inverters() {
 }
 
 #[test]
+#[should_panic(expected = "truthful_status")]
+fn status_states_the_power_of_a_lost_site_that_ramps_down() {
+    assert_rule_holds_in_campaign(
+        Campaign::Inverters,
+        &[810_149, 810_301, 810_330],
+        "truthful_status",
+    );
+}
+
+#[test]
 #[should_panic(expected = "balance_time")]
 fn fleet_balances_in_time_after_faults() {
     assert_rule_holds_in_campaign(Campaign::General, &[700_091], "balance_time");
@@ -124,50 +134,11 @@ fn diffuse_balances_on_a_ring() {
 
 #[test]
 #[should_panic(expected = "power_tolerance")]
-fn diffuse_recovers_in_time_from_a_partition() {
-    for seed in 0..8 {
-        let scenario = generate_scenario(&GeneratorOptions {
-            site_count: 30,
-            seed,
-            settings: Settings {
-                duration_s: 100.0,
-                finish: Finish::Diffuse,
-                ..Settings::default()
-            },
-            fault_presets: vec![FaultPreset::Partition],
-            ..GeneratorOptions::default()
-        })
-        .unwrap();
+fn diffuse_recovers_in_time_from_random_faults() {
+    for seed in [104, 138, 71, 15, 17, 31] {
+        let mut scenario = generate_random_scenario(Campaign::General, seed).unwrap();
+        scenario.settings.finish = Finish::Diffuse;
         assert_rule_holds(&scenario, seed, "power_tolerance");
-    }
-}
-
-#[test]
-#[should_panic(expected = "power_tolerance")]
-fn diffuse_recovers_in_time_from_a_pause_on_a_ring() {
-    let mut scenario = generate_scenario(&GeneratorOptions {
-        site_count: 30,
-        settings: Settings {
-            duration_s: 45.0,
-            finish: Finish::Diffuse,
-            ..Settings::default()
-        },
-        pattern: SetpointPattern::Constant,
-        peak_mw: Some(2.0),
-        ..GeneratorOptions::default()
-    })
-    .unwrap();
-    let pairs = (0..30_u32).flat_map(|id| [1, 2].map(|step| (id, (id + step) % 30)));
-    scenario.links = Vec::from_iter(pairs.map(|(a, b)| (NodeId(a.min(b)), NodeId(a.max(b)))));
-    for seed in 0..24_u32 {
-        scenario.faults = vec![Fault {
-            time_s: 12.0 + 0.4 * f64::from(seed),
-            action: FaultAction::Pause,
-            nodes: vec![NodeId(seed)],
-            duration_s: Some(2.0),
-            value: None,
-        }];
-        assert_rule_holds(&scenario, seed.into(), "power_tolerance");
     }
 }
 

@@ -8,7 +8,7 @@
 use super::instance::{Instance, InstanceInput, derive_instance_id};
 use super::leases::DiffusedLeases;
 use crate::context::Context;
-use crate::wire::announcement::Rank;
+use crate::wire::announcement::{Fallback, Rank};
 use crate::wire::mix::{Continuity, DIFFUSION_LANE_COUNT, DiffusionFrame, MixBody};
 use nexbridge_dispatch::ratio_lanes::{
     DIFFUSED_LANE_COUNT, compute_max_diffusion_error, decode_diffused_totals,
@@ -91,6 +91,10 @@ pub struct Diffusion {
     leases: DiffusedLeases,
     /// Whether a signed lease gave this node the command at the last timeout.
     had_quorum: bool,
+    /// The end of the newest instance that the others may have adopted, which ends any earlier fallback.
+    adopted_at: Instant,
+    /// When a takeover last vetoed the instance of its time, whether or not this node had it open.
+    takeover_at: Option<Instant>,
 }
 
 fn compute_weight(parameters: &FleetParameters) -> f64 {
@@ -196,6 +200,32 @@ impl Diffusion {
         }
     }
 
+    /// Whether nodes could disagree on whether an announcement that is sent `now` precedes the open instance's end.
+    pub fn is_instance_ending(&self, now: Instant) -> bool {
+        (self.next_start).is_some_and(|(_, start)| start - now < EXCHANGE_INTERVAL)
+    }
+
+    /// Takes the initiator's statement of `announced_at`, before its lease.
+    pub fn handle_fallback(
+        &mut self,
+        context: &mut Context,
+        fallback: Fallback,
+        announced_at: Instant,
+    ) {
+        if fallback == Fallback::Inactive || announced_at <= self.adopted_at {
+            return;
+        }
+        if fallback == Fallback::Starting {
+            self.takeover_at = Some(announced_at);
+            (self.open.iter_mut())
+                .filter(|open| open.started_at <= announced_at)
+                .for_each(OpenInstance::veto);
+        }
+        if !context.command.is_in_fallback(context.now) {
+            self.leases.replace_with_fallback(context, announced_at);
+        }
+    }
+
     /// A site that has lost the command holds totals that count sites from which it is cut off.
     fn review_authority(&mut self, context: &mut Context) {
         let held = context.command.get_newest_lease();
@@ -261,6 +291,10 @@ impl Diffusion {
         self.leases.finish_instance();
         self.finished = None;
         let Some(open) = self.open.take() else {
+            if (self.takeover_at).is_some_and(|time| start - time < DIFFUSION_PERIOD) {
+                return;
+            }
+            self.adopted_at = start;
             return leave_fallback(context, start);
         };
         let (is_vetoed, open_links) = (
@@ -283,6 +317,7 @@ impl Diffusion {
         if is_vetoed {
             return self.leases.apply_veto(context, start);
         }
+        self.adopted_at = start;
         let (offer, totals) = if !open.is_absent {
             let sums = open.estimate_sums(context.parameters);
             let sums = from_fn(|lane| sums[lane]);

@@ -202,6 +202,18 @@ impl DiffusedLeases {
         self.apply_stop(context);
     }
 
+    /// Follows the epochs' leases from `announced_at`. No renewal or stop of a diffused lease may supersede them.
+    pub fn replace_with_fallback(&mut self, context: &mut Context, announced_at: Instant) {
+        self.previous = None;
+        if let Some(current) = self.current.take()
+            && let Some(controller) = &mut context.command.controller
+        {
+            let keys = list_lease_keys(current.lease.start).into_iter();
+            (keys.filter(|key| *key >= announced_at)).for_each(|key| controller.retract_lease(key));
+        }
+        context.command.start_fallback(context.now, announced_at);
+    }
+
     fn start_lease(&mut self, context: &mut Context, adopted: AdoptedLease) {
         self.current = Some(adopted);
         let mut lease = adopted.lease;

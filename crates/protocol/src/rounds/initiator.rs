@@ -3,9 +3,10 @@
 use super::election::Priority;
 use super::issuer::{FinishedEpoch, Issuer};
 use super::{Context, Rounds};
-use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
+use crate::wire::announcement::{Announcement, Basis, Fallback, Rank, Statement};
 use crate::wire::lanes::Gathered;
 use nexbridge_dispatch::LaneUnit;
+use nexbridge_types::manifest::Finish;
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{Instant, RoundReport};
 use std::time::Duration;
@@ -46,6 +47,7 @@ impl Rounds {
             stop_sequence: stop.is_stopped.then_some(stop.sequence),
             superseded_before: time
                 .and_then(|time| context.command.flood.find_supersession_time(time)),
+            fallback: Default::default(),
             duration_ms: duration.as_millis().try_into().unwrap_or(u16::MAX),
             latency_ms: latency.as_millis().try_into().unwrap_or(u16::MAX),
             basis: Basis::None,
@@ -61,6 +63,7 @@ impl Rounds {
             (None, Some(held)) => Basis::Inherited(held.result_id),
             (None, None) => Basis::None,
         };
+        statement.fallback = self.decide_fallback(context, id.rank, &statement);
         log::debug!(
             "{:?} {} announces {id}: {statement}",
             self.clock.get_time(now),
@@ -85,6 +88,29 @@ impl Rounds {
         }
         self.hasten_urgent_result(context);
         self.collect_results(context);
+    }
+
+    /// After a loss of sites, new diffused totals take two instances or more. The epochs' leases bridge that time.
+    fn decide_fallback(&self, context: &Context, rank: Rank, statement: &Statement) -> Fallback {
+        let (now, parameters, command) = (context.now, context.parameters, &context.command);
+        let holds_command = (statement.get_lease()).is_some_and(|lease| {
+            (command.flood).has_quorum(now, lease.result.gateways, parameters)
+        });
+        let has_changed_sites = self.issuer.has_changed_sites;
+        // Otherwise the open instance may lack this term's weight, or the sites that had no lease at its start.
+        let is_continuous = (command.get_newest_lease())
+            .is_some_and(|held| held.result_id.rank == rank && held.has_quorum);
+        if parameters.finish != Finish::Diffuse || !holds_command {
+            Fallback::Inactive
+        } else if has_changed_sites && !is_continuous {
+            Fallback::Starting
+        } else if (has_changed_sites || command.is_in_fallback(now))
+            && !self.diffusion.is_instance_ending(now)
+        {
+            Fallback::Active
+        } else {
+            Fallback::Inactive
+        }
     }
 
     /// Starts the next epoch at once if the silent peer has joined the newest one, which then cannot show

@@ -98,6 +98,8 @@ pub struct Issuer {
     announced_at: Instant,
     /// When a probe of the initiator last found a neighbor silent.
     silence_found_at: Option<Instant>,
+    /// Whether the newest lease is the first since sites were lost or restarted, or since the command has moved.
+    pub has_changed_sites: bool,
 }
 
 impl Issuer {
@@ -114,6 +116,7 @@ impl Issuer {
             renewable_until: Instant::default(),
             announced_at: Instant::default(),
             silence_found_at: None,
+            has_changed_sites: false,
         }
     }
 
@@ -403,7 +406,7 @@ impl Issuer {
         timing: LeaseTiming,
         command: Power,
     ) -> Option<AnnouncedLease> {
-        self.announced_at = now;
+        (self.announced_at, self.has_changed_sites) = (now, false);
         let (urgent_start, regular_start) =
             (now + timing.get_lead(), now + timing.get_regular_lead());
         let previous_end = self.history.back().map_or(now, HeldLease::get_end);
@@ -427,6 +430,10 @@ impl Issuer {
             let candidate = self.candidates.drain(..=index).next_back()?;
             let epoch = &candidate.epoch;
             is_takeover |= self.interrupts_lease(epoch);
+            self.has_changed_sites = self.interrupts_lease(epoch)
+                && (self.changes_quorum(epoch)
+                    || (self.history.back())
+                        .is_some_and(|lease| epoch.count_missing_sites(lease) > 0));
             if self.interrupts_lease(epoch) || epoch.gathered.has_withholding_site {
                 is_interrupted |= epoch.gathered.has_withholding_site || self.misses_power(epoch);
                 // A site that hears a lease after its start switches on arrival.

@@ -351,6 +351,9 @@ impl Rounds {
             (context.now, context.parameters, &announcement.statement);
         let is_initiator = self.election.get_own_rank() == Some(id.rank);
         self.get_terms_mut(id.rank).record_epoch(now, id);
+        if id.rank.is_gateway_term() && parameters.finish == Finish::Diffuse {
+            (self.diffusion).handle_fallback(context, statement.fallback, started_at);
+        }
         if self.takeover_id != Some(id) {
             self.receive_lease(context, id, &announcement, started_at);
         }

@@ -87,6 +87,7 @@ impl Site {
             is_fleet_active: false,
             stop_sequence: None,
             superseded_before: None,
+            fallback: Default::default(),
             is_time_provisional: false,
             initiator,
             unit_exponent: unit.exponent,

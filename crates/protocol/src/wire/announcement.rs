@@ -14,7 +14,7 @@ use std::fmt;
 use std::time::Duration;
 
 /// Upper bound of the encoded length.
-pub const MAX_ANNOUNCEMENT_LENGTH: usize = 184 + 4 * LANE_COUNT;
+pub const MAX_ANNOUNCEMENT_LENGTH: usize = 185 + 4 * LANE_COUNT;
 
 /// Identifies one node's term as initiator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,6 +84,16 @@ pub enum Basis {
     Lease(AnnouncedLease),
 }
 
+/// With `diffuse`, whether the sites are to follow the announced lease instead of a diffused one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fallback {
+    #[default]
+    Inactive,
+    Active,
+    /// The lease is the first of its term to hold the command, which also vetoes the open instance.
+    Starting,
+}
+
 /// What an initiator states. No other node changes it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Statement {
@@ -101,6 +111,8 @@ pub struct Statement {
     pub stop_sequence: Option<u64>,
     /// A setpoint whose key has been removed has replaced those issued before this. Only a gateway's counts.
     pub superseded_before: Option<FleetTime>,
+    /// Only a gateway's counts.
+    pub fallback: Fallback,
     /// The measured duration of an epoch.
     pub duration_ms: u16,
     /// That duration, as far as it shows how long an announcement travels.
