@@ -10,6 +10,7 @@ mod privacy_seeds;
 mod process;
 pub mod profile;
 mod settings;
+mod watchdog;
 
 pub use process::{SiteOptions, idle_battery_on_panic, run_site};
 pub use settings::{OwnerSettings, SettingsChange, read_owner_limits};

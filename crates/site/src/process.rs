@@ -8,6 +8,7 @@ use crate::owner_service::OwnerService;
 use crate::privacy_seeds::PrivacySeeds;
 use crate::profile::{get_profile_path, load_profile};
 use crate::settings::SettingsStore;
+use crate::watchdog::compute_watchdog_timeout;
 use anyhow::{Result, ensure};
 use nexbridge_audit::AuditService;
 use nexbridge_battery::{BlockingDriver, ChargeOffset, DriverOptions};
@@ -119,15 +120,13 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     )));
     runtime.add_service(Box::new(observer.clone()));
     let (battery_observer, watchdog_state) = (observer.clone(), site_state.clone());
+    let mut watchdog_timeout = None;
     runtime.set_battery_observer(move |now, node, status| {
         let condition = get_device(node).get_condition(now);
         watchdog_state.set_active(status.resumes_own_control || !get_device(node).is_idle(now));
-        if status.problem.is_none() {
-            let stop_time = get_device(node).get_stop_time();
-            let timeout = (status.watchdog.filter(|_| !status.resumes_own_control))
-                .map(|timeout| timeout.saturating_add(stop_time));
-            watchdog_state.set_watchdog_timeout(timeout);
-        }
+        let stop_time = get_device(node).get_stop_time();
+        watchdog_timeout = compute_watchdog_timeout(watchdog_timeout, condition, status, stop_time);
+        watchdog_state.set_watchdog_timeout(watchdog_timeout);
         if let Some(profile) = get_device(node).get_profile() {
             watchdog_state
                 .set_refresh_period(std::time::Duration::from_secs_f64(profile.refresh_s));
