@@ -1,7 +1,7 @@
 //! Turns changes of the status into events.
 
 use super::MAX_COMMAND_AGE;
-use super::shortfall::{MeasuredCommand, SHORTFALL_DELAY, ShortfallTimer, meets_command};
+use super::shortfall::{MeasuredCommand, SHORTFALL_DELAY, ShortfallTimer, Tolerance};
 use crate::api::{Event, EventKind, Status};
 use crate::quantity::format_quantity;
 use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId, Power, StopOrder};
@@ -43,6 +43,7 @@ impl EventDetector {
         now: Instant,
         status: &Status,
         parameters: &FleetParameters,
+        tolerance: Tolerance,
     ) -> Vec<Event> {
         self.time = FleetTime(status.fleet_time_ms);
         self.detect_revision(status);
@@ -52,7 +53,7 @@ impl EventDetector {
             }
             self.detect_gateways(now, status, parameters);
             self.detect_majority(status);
-            self.detect_shortfall(now, status, parameters);
+            self.detect_shortfall(now, status, tolerance);
         }
         std::mem::take(&mut self.pending_events)
     }
@@ -181,7 +182,7 @@ impl EventDetector {
         }
     }
 
-    fn detect_shortfall(&mut self, now: Instant, status: &Status, parameters: &FleetParameters) {
+    fn detect_shortfall(&mut self, now: Instant, status: &Status, tolerance: Tolerance) {
         let Some((shortfall_w, delivered_w)) = status.shortfall_w.zip(status.delivered_w) else {
             return;
         };
@@ -190,7 +191,7 @@ impl EventDetector {
             power: Power(command_w),
             is_settling: status.is_settling,
         };
-        let is_met = meets_command(Power(delivered_w), command.power, parameters);
+        let is_met = tolerance.meets_command(Power(delivered_w), command.power);
         let was_persistent = self.shortfall.is_persistent;
         self.shortfall.add_sample(now, command, is_met);
         let is_persistent = self.shortfall.is_persistent;
@@ -227,7 +228,7 @@ fn replace_value<T: Copy + PartialEq>(target: &mut T, value: T) -> bool {
 mod tests {
     use super::*;
     use EventKind::*;
-    use nexbridge_types::GatewaySet;
+    use nexbridge_types::{GatewaySet, RoundReport};
 
     fn detect_events(
         detector: &mut EventDetector,
@@ -249,14 +250,18 @@ mod tests {
         };
         let parameters = FleetParameters {
             gateways: GatewaySet(0b111),
-            site_count: 9,
-            total_rating: Power(1_000_000),
             ..FleetParameters::default()
         };
+        let report = RoundReport {
+            site_count: 9,
+            available_discharge: Power(1_000_000),
+            ..RoundReport::default()
+        };
+        let tolerance = Tolerance::new(&report, Power(1_000_000));
         if !status.is_fresh {
             detector.handle_stale_figures(FleetTime(0));
         }
-        detector.detect_events(Instant(time_s * 1_000_000), &status, &parameters)
+        detector.detect_events(Instant(time_s * 1_000_000), &status, &parameters, tolerance)
     }
 
     #[test]

@@ -31,7 +31,7 @@ use nexbridge_types::{
     RoundReport, ServiceEvent, Setpoint, Signed, StopOrder,
 };
 use roster::Roster;
-use shortfall::{MeasuredCommand, meets_command};
+use shortfall::{MeasuredCommand, Tolerance};
 use std::time::Duration;
 
 /// Figures are stale at an age of this many epoch periods plus twice the usual age of a result.
@@ -179,9 +179,10 @@ impl FleetView {
             .or(Some(now))
             .filter(|_| report.holds_command);
         let started_at = Instant(now.0.saturating_sub(report.age.as_micros() as u64));
+        let tolerance = self.compute_tolerance(&report);
         let previous_power = previous.and_then(|previous| {
             let (metered, command) = (previous.report.metered_power, previous.measured_command?);
-            (!meets_command(metered, command.power, &self.parameters)).then_some(metered)
+            (!tolerance.meets_command(metered, command.power)).then_some(metered)
         });
         let measured_command = held_since
             .filter(|since| *since + READING_AGE <= started_at)
@@ -191,7 +192,7 @@ impl FleetView {
                     started_at,
                     &report,
                     previous_power,
-                    &self.parameters,
+                    tolerance,
                 )
             });
         self.sustainable_powers[report.sustained_period as usize] =
@@ -373,7 +374,13 @@ impl FleetView {
     pub fn detect_events(&mut self, now: Instant) -> Vec<Event> {
         self.detect_stale_figures(now);
         let status = self.build_status(now);
-        (self.event_detector).detect_events(now, &status, &self.parameters)
+        let tolerance = (self.round.as_ref()).map(|round| self.compute_tolerance(&round.report));
+        (self.event_detector).detect_events(
+            now,
+            &status,
+            &self.parameters,
+            tolerance.unwrap_or_default(),
+        )
     }
 
     fn detect_stale_figures(&mut self, now: Instant) {

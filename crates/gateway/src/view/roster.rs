@@ -31,6 +31,7 @@ pub(super) struct Roster {
     pub version: u64,
     /// The count and capacity of the unreachable sites, once a census has listed them.
     pub unreachable: Option<(u32, i64)>,
+    pub unreachable_rating_w: i64,
     pub versions: Vec<VersionCount>,
     /// The longest among the power registers of the listed sites, once a census has listed them.
     pub max_refresh_period: Option<Duration>,
@@ -200,6 +201,8 @@ impl Roster {
         self.unreachable = Some(unreachable.fold((0, 0), |(count, capacity), outage| {
             (count + 1, capacity + outage.capacity_wh)
         }));
+        let unreachable = self.uncontrolled.iter().filter(|site| !site.is_reachable);
+        self.unreachable_rating_w = unreachable.map(|site| site.rating_w).sum();
         self.version += u64::from(outages != self.outages);
         self.outages = outages;
         changes

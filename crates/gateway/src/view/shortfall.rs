@@ -1,7 +1,7 @@
 //! Which command a measurement is compared with, and when their difference is an alarm.
 
 use super::commands::CommandTimeline;
-use nexbridge_types::{FleetParameters, Instant, Power, RoundReport};
+use nexbridge_types::{Instant, Power, RoundReport};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -15,11 +15,39 @@ const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(1);
 const METER_NOISE_SHARE: f64 = 0.003;
 const MIN_TOLERANCE_SHARE: f64 = 0.0001;
 
-/// Whether `power` is within 1% of `command`, or within the meters' noise.
-pub(super) fn meets_command(power: Power, command: Power, parameters: &FleetParameters) -> bool {
-    let noise_share = METER_NOISE_SHARE / f64::from(parameters.site_count.max(1)).sqrt();
-    let floor_w = parameters.total_rating.0 as f64 * noise_share.max(MIN_TOLERANCE_SHARE);
-    power.0.abs_diff(command.0) <= (command.0.unsigned_abs() / 100).max(floor_w as u64)
+/// The difference between a command and the metered power that is no shortfall.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Tolerance {
+    noise_w: u64,
+    available_charge: Power,
+    available_discharge: Power,
+}
+
+impl Tolerance {
+    /// `metered_rating` is that of the sites in `report`.
+    pub fn new(report: &RoundReport, metered_rating: Power) -> Self {
+        let noise_share = METER_NOISE_SHARE / f64::from(report.site_count.max(1)).sqrt();
+        Self {
+            noise_w: (metered_rating.0 as f64 * noise_share.max(MIN_TOLERANCE_SHARE)) as u64,
+            available_charge: report.available_charge,
+            available_discharge: report.available_discharge,
+        }
+    }
+
+    /// Whether `power` is within 1% of `command`, or within the meters' noise of an attainable one.
+    pub fn meets_command(&self, power: Power, command: Power) -> bool {
+        is_within_one_percent(power, command)
+            || power.0.abs_diff(command.0) <= self.noise_w && self.is_attainable(command)
+    }
+
+    fn is_attainable(&self, command: Power) -> bool {
+        let limited = (command.min(self.available_discharge)).max(-self.available_charge);
+        is_within_one_percent(limited, command)
+    }
+}
+
+fn is_within_one_percent(power: Power, command: Power) -> bool {
+    power.0.abs_diff(command.0) <= command.0.unsigned_abs() / 100
 }
 
 /// The command that was in force when the sites read their meters.
@@ -39,14 +67,11 @@ impl MeasuredCommand {
         started_at: Instant,
         report: &RoundReport,
         previous_power: Option<Power>,
-        parameters: &FleetParameters,
+        tolerance: Tolerance,
     ) -> Self {
         let metered = report.metered_power;
-        let is_met = |command: Power| meets_command(metered, command, parameters);
-        let is_attainable = |command: Power| {
-            let limited = (command.min(report.available_discharge)).max(-report.available_charge);
-            meets_command(limited, command, parameters)
-        };
+        let is_met = |command: Power| tolerance.meets_command(metered, command);
+        let is_attainable = |command: Power| tolerance.is_attainable(command);
         let mut power = timeline.find_due_command(started_at);
         let is_stalled = previous_power.is_some_and(is_met);
         if is_met(power) || !is_attainable(power) {

@@ -3,6 +3,7 @@
 use super::alarms::list_alarms;
 use super::coarse_power::coarsen_power;
 use super::integrity::add_audit_status;
+use super::shortfall::Tolerance;
 use super::{FleetView, Round};
 use crate::api::{
     ActiveSetpoint, ActiveStop, BalancingState, OutageList, SettlementProgress, Status,
@@ -194,6 +195,13 @@ impl FleetView {
             (self.roster).compute_uncontrolled_power(time, has_unreachable_sites, is_excluded)
                 + self.roster.estimate_unlisted_power(time, unlisted_wh),
         )
+    }
+
+    /// The meters of unreachable sites add no noise.
+    pub(super) fn compute_tolerance(&self, report: &RoundReport) -> Tolerance {
+        let unreachable_w =
+            (self.find_listed_capacity(report)).map_or(0, |_| self.roster.unreachable_rating_w);
+        Tolerance::new(report, self.parameters.total_rating - Power(unreachable_w))
     }
 
     /// Returns by how many Wh the capacity that is out of service in `report` exceeds the roster's.

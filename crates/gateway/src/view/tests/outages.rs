@@ -187,3 +187,34 @@ fn excluded_site_stays_uncontrolled_because_it_may_keep_writing_to_its_battery()
         assert_eq!(status.uncontrolled_w, Some(get_rating_w()));
     }
 }
+
+#[test]
+fn meter_of_an_unreachable_site_excuses_no_shortfall() {
+    const COMMAND_W: i64 = 100_000;
+    let mut manifest = build_manifest(4);
+    manifest.members[0].nameplate.max_discharge = Power(1_000 * get_rating_w());
+    let mut view = start_view();
+    view.parameters.total_rating = Power(1_003 * get_rating_w());
+    let sites = (1..4).map(|id| {
+        let report = SiteReport {
+            state: InService,
+            details: None,
+            since_s: 0,
+        };
+        (NodeId(id), report)
+    });
+    (view.roster).apply_list(&manifest, &sites.collect(), FleetTime(0));
+    deliver_round(&mut view, 0, Offline);
+    for time_s in 1..=13 {
+        let now = Instant(time_s * 1_000_000);
+        set_power(&mut view, now, COMMAND_W);
+        let report = RoundReport {
+            available_discharge: Power(COMMAND_W),
+            ..view.round.as_ref().unwrap().report
+        };
+        view.handle_event(now, &ServiceEvent::Round(report));
+        view.detect_events(now);
+    }
+    let status = view.build_status(Instant(13_000_000));
+    assert!(status.is_shortfall_persistent);
+}

@@ -98,3 +98,22 @@ fn fast_commands_do_not_hide_a_fleet_that_falls_short() {
 fn fast_commands_raise_no_alarm_in_a_healthy_fleet() {
     assert!(!has_alarm_with_fast_commands(40), "false alarm");
 }
+
+#[test]
+fn meter_noise_does_not_excuse_a_command_beyond_the_available_power() {
+    let mut view = build_view(4_000, Instant(0));
+    view.parameters.total_rating = Power(40_000 * MEGAWATT);
+    for time_s in 0..=12 {
+        let now = Instant(time_s * 1_000_000);
+        set_power(&mut view, now, 3 * MEGAWATT);
+        let report = RoundReport {
+            metered_power: Power(2 * MEGAWATT),
+            available_discharge: Power(2 * MEGAWATT),
+            ..view.round.as_ref().unwrap().report
+        };
+        view.handle_event(now, &ServiceEvent::Round(report));
+        view.detect_events(now);
+    }
+    let status = view.build_status(Instant(12_000_000));
+    assert!(status.is_shortfall_persistent);
+}
