@@ -191,6 +191,9 @@ fn insert_status(connection: &Connection, status: &Status, is_command_known: boo
             .and(age_s)
             .map(|age_s| (age_s * 1e3).round() as i64)
     });
+    if shortfall_w.is_some() {
+        delete_future_rows(connection, time_ms)?;
+    }
     let mut insert = connection
         .prepare_cached("INSERT OR IGNORE INTO power VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
     let row_count = insert.execute(params![
@@ -212,15 +215,32 @@ fn insert_status(connection: &Connection, status: &Status, is_command_known: boo
             shortfall_w + delivered_w
         });
     scores::add_second(connection, time_ms, command_w, shortfall_w)?;
-    if shortfall_w.is_some() {
-        scores::add_missed_commands(connection, time_ms)?;
+    // Only a measurement shows that `time_ms` is the fleet's time.
+    if shortfall_w.is_none() {
+        return Ok(());
     }
+    scores::add_missed_commands(connection, time_ms)?;
     for table in TABLE_NAMES {
         let mut delete = connection.prepare_cached(&format!(
             "DELETE FROM {table} WHERE rowid IN
                 (SELECT rowid FROM {table} WHERE time_ms < ? LIMIT {MAX_DELETED_ROW_COUNT})"
         ))?;
         delete.execute([time_ms.saturating_sub(RETENTION_MS) as i64])?;
+    }
+    Ok(())
+}
+
+/// Deletes the rows after `time_ms` that follow the newest measurement. A fast clock has dated them, and they would
+/// block the measurements of their seconds.
+fn delete_future_rows(connection: &Connection, time_ms: u64) -> Result<()> {
+    let mut delete = connection.prepare_cached(
+        "DELETE FROM power WHERE time_ms > coalesce((SELECT time_ms FROM power
+            WHERE time_ms > ?1 AND shortfall_w IS NOT NULL ORDER BY time_ms DESC LIMIT 1), ?1)
+            RETURNING time_ms, commanded_w",
+    )?;
+    let rows = delete.query_map([time_ms as i64], |row| row.try_into())?;
+    for (time_ms, command_w) in rows.collect::<Result<Vec<_>, _>>()? {
+        scores::remove_unmeasured_second(connection, time_ms, command_w)?;
     }
     Ok(())
 }

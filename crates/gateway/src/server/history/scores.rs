@@ -26,6 +26,19 @@ pub(super) fn add_second(
     Ok(())
 }
 
+/// Reverses `add_second` without a shortfall.
+pub(super) fn remove_unmeasured_second(
+    connection: &Connection,
+    time_ms: i64,
+    command_w: i64,
+) -> Result<()> {
+    let (hour_ms, energy_j) = (time_ms - time_ms % HOUR_MS as i64, -command_w.abs());
+    (connection.prepare_cached(UPSERT)?).execute([hour_ms, energy_j, energy_j, -1, -1])?;
+    let query = "DELETE FROM scores WHERE time_ms = ? AND recorded_s <= 0";
+    connection.prepare_cached(query)?.execute([hour_ms])?;
+    Ok(())
+}
+
 /// Completes the time without figures that the measurement at `time_ms` ends. A gateway that is down or cut off
 /// misses the renewals of a hold, so each command of that time counts until the next known one.
 ///

@@ -113,7 +113,7 @@ fn rows_are_kept_for_13_months_and_then_deleted() {
         .append_records(&[Record::Event(build_event(START_MS))])
         .unwrap();
     for (day_count, expected_count) in [(0, 1), (397, 1), (401, 0)] {
-        let status = build_status(START_MS + day_count * 24 * HOUR_MS, 0, None);
+        let status = build_status(START_MS + day_count * 24 * HOUR_MS, 0, Some(0));
         writer.append_records(&[status]).unwrap();
         for table in [
             HistoryTable::Events,
@@ -303,4 +303,29 @@ fn damaged_page_costs_only_its_own_rows_and_no_later_one() {
     assert_eq!(lost_count, damaged_count as usize);
     let events = HistoryReader::new(directory.path()).read_events(10, false);
     assert_eq!(events.unwrap(), [build_event(START_MS)]);
+}
+
+#[test]
+fn rows_that_a_fast_clock_has_dated_block_and_delete_no_measurement() {
+    for offset_ms in [3_000, HOUR_MS, 2 * RETENTION_MS] {
+        let directory = tempfile::tempdir().unwrap();
+        let build_statuses = |range_s: Range<u64>, offset_ms, delivered_w| {
+            range_s.map(move |time_s| {
+                build_status(START_MS + time_s * 1000 + offset_ms, 3_600, delivered_w)
+            })
+        };
+        let records: Vec<_> = build_statuses(0..10, 0, Some(3_600))
+            .chain(build_statuses(8..12, offset_ms, None))
+            .chain(build_statuses(10..20, 0, Some(3_600)))
+            .collect();
+        let mut writer = HistoryWriter::open(directory.path()).unwrap();
+        writer.append_records(&records).unwrap();
+        let rows = export_table(directory.path(), HistoryTable::Power);
+        let measured_rows = rows.iter().filter(|row| row.contains(",3600,3600,"));
+        assert_eq!((rows.len(), measured_rows.count()), (21, 20), "{offset_ms}");
+        assert_eq!(
+            export_table(directory.path(), HistoryTable::Scores)[1..],
+            ["2027-01-15T08:00:00.000Z,1,20,0,20,0"]
+        );
+    }
 }
