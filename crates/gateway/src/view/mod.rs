@@ -31,7 +31,7 @@ use nexbridge_types::{
     RoundReport, ServiceEvent, Setpoint, Signed, StopOrder,
 };
 use roster::Roster;
-use shortfall::{MeasuredCommand, Tolerance};
+use shortfall::MeasuredCommand;
 use std::time::Duration;
 
 /// Figures are stale at an age of this many epoch periods plus twice the usual age of a result.
