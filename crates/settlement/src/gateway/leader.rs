@@ -167,8 +167,14 @@ impl Leader {
             if list.value.is_replica(view.manifest) {
                 return Ok(Some(Command::Prices(list)));
             }
+            // Its gateway repeats it. Prices that a site returns after it would be ignored.
+            let has_returned_prices = if progress.is_restoring {
+                view.awaited_sites.is_empty()
+            } else {
+                view.is_log_confirmed
+            };
             // The gateway that has verified it may have had an older manifest.
-            if verify_price_list(&list, parameters).is_ok() {
+            if has_returned_prices && verify_price_list(&list, parameters).is_ok() {
                 return Ok(Some(Command::Publication(list)));
             }
         }

@@ -87,9 +87,6 @@ impl PriceReplicas {
 
     /// Returns the prices that the applied state lacks. If it only lags, proposing them changes nothing.
     pub fn find_lost_prices(&self, book: &Book) -> Option<&Signed<PriceList>> {
-        let progress = &book.progress;
-        (self.returned.as_ref()).filter(|list| {
-            progress.cursor.is_some() && list.value.sequence > progress.price_sequence
-        })
+        (self.returned.as_ref()).filter(|list| list.value.sequence > book.progress.price_sequence)
     }
 }

@@ -101,12 +101,21 @@ impl Requests {
                 last_sequence,
                 headers,
                 exclusions,
+                price_sequence,
                 ..
             } => {
                 restore_headers(context, &headers)?;
                 // The list decides which other reports the log awaits, so it must come first.
                 if let Some(replica) = &exclusions {
                     restore_exclusion_list(context, replica);
+                }
+                // New prices are accepted once all sites have reported, and older ones are then ignored.
+                // Prices need a started log, which without any header needs the reports.
+                let progress = &context.book.progress;
+                if price_sequence > progress.price_sequence
+                    && (progress.cursor.is_some() || !headers.is_empty())
+                {
+                    return Ok(());
                 }
                 submit_report(context, site, last_sequence)?
             }

@@ -113,8 +113,10 @@ pub(crate) enum Request {
         generation: u32,
         last_sequence: Option<Sequence>,
         headers: Vec<Certified<Header>>,
-        /// From a site whose gateway has been retired.
+        /// If they fit. Otherwise the site returns them only to a neighboring gateway.
         prices: Option<LogReplica>,
+        /// That of the prices that the site returns in either way, or 0.
+        price_sequence: u64,
         exclusions: Option<LogReplica>,
     },
     Restore(AcknowledgedReceipt),

@@ -104,6 +104,10 @@ impl Routes {
         usable.map(|(id, neighbor)| (*id, neighbor.distance))
     }
 
+    pub fn has_gateway_neighbor(&self) -> bool {
+        self.neighbors.keys().any(|id| id.is_gateway())
+    }
+
     pub fn has_route(&self) -> bool {
         self.iterate_candidates().next().is_some()
     }

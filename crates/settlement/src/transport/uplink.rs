@@ -27,7 +27,7 @@ const HISTORY_BATCH_DURATION: Duration = Duration::from_secs(1);
 const MAX_HISTORY_BATCH_COUNT: u8 = 64;
 
 /// Exceeds the length of the tags and numbers in a `Request::Report` or `Request::Replica`.
-const REPORT_OVERHEAD: usize = 32;
+const REPORT_OVERHEAD: usize = 48;
 
 /// Every certificate and hash in an event has been verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -273,15 +273,16 @@ impl Uplink {
                 .replicas
                 .get_replica(LogReplicaKey::Exclusions)
                 .cloned();
-            let prices = self
-                .replicas
-                .get_replica(LogReplicaKey::Prices)
+            let held_prices = self.replicas.get_replica(LogReplicaKey::Prices);
+            let prices = held_prices
                 .filter(|prices| {
-                    !self.has_gateway_link()
-                        && encode(&(prices, &exclusions, &headers)).len() + REPORT_OVERHEAD
-                            <= MAX_BODY_LENGTH
+                    encode(&(prices, &exclusions, &headers)).len() + REPORT_OVERHEAD
+                        <= MAX_BODY_LENGTH
                 })
                 .cloned();
+            let price_sequence = held_prices
+                .filter(|_| prices.is_some() || self.routes.has_gateway_neighbor())
+                .map_or(0, |prices| prices.sequence);
             self.start_call(
                 now,
                 CallKind::Restore,
@@ -291,11 +292,17 @@ impl Uplink {
                     last_sequence,
                     headers,
                     prices,
+                    price_sequence,
                     exclusions,
                 },
             );
             self.offer_replica(now, LogReplicaKey::Prices);
         }
+    }
+
+    fn is_report_outstanding(&self) -> bool {
+        (self.calls.get(&CallKind::Restore))
+            .is_some_and(|call| matches!(call.request, Request::Report { .. }))
     }
 
     fn has_gateway_link(&self) -> bool {
@@ -364,6 +371,7 @@ impl Uplink {
                 }
                 if std::mem::replace(&mut self.log_generation, parameters.log_generation)
                     != parameters.log_generation
+                    || self.is_report_outstanding()
                 {
                     self.report_history(now);
                 }
@@ -548,8 +556,7 @@ impl Uplink {
                 false
             }
             (Request::Submit(_), Reply::ReportRequired) => {
-                let call = self.calls.get(&CallKind::Restore);
-                if !call.is_some_and(|call| matches!(call.request, Request::Report { .. })) {
+                if !self.is_report_outstanding() {
                     self.report_history(now);
                 }
                 false

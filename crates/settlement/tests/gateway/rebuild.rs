@@ -1,6 +1,6 @@
 //! What a rebuilt log recovers besides the present members' receipts, and what it waits for.
 
-use crate::fleet::{FIRST_INTERVAL, Fleet, INTERVAL_S, SITE_COUNT, get_gateway_id};
+use crate::fleet::{FIRST_INTERVAL, Fleet, INTERVAL_S, OPERATOR, SITE_COUNT, get_gateway_id};
 use crate::{
     assert_rebuild_is_needed_and_suffices, build_price_list, list_headers, publish_prices,
     start_fleet,
@@ -8,7 +8,7 @@ use crate::{
 use nexbridge_settlement::gateway::MemoryStore;
 use nexbridge_settlement::{Acknowledgement, Period};
 use nexbridge_types::manifest::{FormerMember, RevisionKind, RevisionRecord, WeightChange};
-use nexbridge_types::{Energy, FleetTime, NodeId};
+use nexbridge_types::{Energy, FleetTime, NodeId, Signed};
 
 fn empty_gateways(fleet: &mut Fleet) {
     (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
@@ -491,4 +491,74 @@ fn ended_period_keeps_the_receipt_of_a_site_that_fails_while_it_returns_newer_on
     isolate_sites(&mut fleet, |other| other == id.0);
     fleet.run_for(2 * INTERVAL_S);
     assert_eq!(find_period_acknowledgement(&mut fleet, 0, id, 0), expected);
+}
+
+/// Confirms a price of 9 from interval 20 while only site 0 reaches the gateways, and then cuts off only that site.
+fn confirm_price_at_one_entry_site(fleet: &mut Fleet) {
+    isolate_sites(fleet, |id| id != 0);
+    publish_prices(fleet, build_price_list(5, &[(20, Some(9), None)]));
+    fleet.set_isolated(NodeId(0), true);
+    fleet.pools.clear();
+    for id in (1..SITE_COUNT).map(NodeId) {
+        fleet.restart_site(id);
+    }
+    isolate_sites(fleet, |id| id == 0);
+}
+
+fn submit_throughput_price(fleet: &mut Fleet) {
+    let (now, list) = (fleet.now, build_price_list(6, &[(21, None, Some(1))]));
+    (fleet
+        .get_pool(1)
+        .submit_prices(now, Signed::new(list, &OPERATOR)))
+    .unwrap();
+}
+
+#[track_caller]
+fn assert_has_both_prices(fleet: &mut Fleet) {
+    let changes = fleet
+        .get_pool(2)
+        .run_query(|queries| queries.list_prices(9));
+    let intervals = (changes.unwrap().unwrap().into_iter().skip(1))
+        .map(|change| change.first_interval - FIRST_INTERVAL);
+    assert_eq!(
+        Vec::from_iter(intervals),
+        [20, 21],
+        "a confirmed price is lost"
+    );
+}
+
+#[test]
+fn publication_that_is_repeated_during_a_rebuild_follows_the_returned_prices() {
+    for delay_tick_count in [0, 5, 10, 15] {
+        let mut fleet = start_fleet(56);
+        confirm_price_at_one_entry_site(&mut fleet);
+        rebuild_log(&mut fleet);
+        assert_eq!(fleet.get_status(1).awaited_sites, [NodeId(0)]);
+        for tick_index in 0..200 {
+            if tick_index == delay_tick_count {
+                fleet.set_isolated(NodeId(0), false);
+            }
+            submit_throughput_price(&mut fleet);
+            fleet.run_tick();
+        }
+        assert_has_both_prices(&mut fleet);
+    }
+}
+
+/// A known issue: the gateways cannot tell these backups from their disks after a reboot.
+#[test]
+#[should_panic(expected = "a confirmed price is lost")]
+fn publication_after_a_restore_keeps_the_prices_of_an_absent_entry_site() {
+    let mut fleet = start_fleet(57);
+    let backups = [0, 1, 2].map(|index| fleet.get_pool(index).get_store().clone());
+    confirm_price_at_one_entry_site(&mut fleet);
+    for (index, backup) in (0..3).zip(backups) {
+        fleet.restart_gateway(index, backup);
+    }
+    fleet.run_for(8);
+    submit_throughput_price(&mut fleet);
+    fleet.run_for(2);
+    fleet.set_isolated(NodeId(0), false);
+    fleet.run_for(INTERVAL_S);
+    assert_has_both_prices(&mut fleet);
 }

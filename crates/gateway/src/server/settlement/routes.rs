@@ -184,8 +184,7 @@ pub(in crate::server) async fn submit_prices(
     }
 }
 
-/// Returns once the log is running, or restoring with all reports. It would ignore the older prices that
-/// an awaited site returns after a new list.
+/// Returns once the log is running, or restoring with all reports. Until then its leader proposes no new list.
 async fn wait_for_reports(state: &GatewayState) -> Result<(), Refusal> {
     let deadline = read_clock() + REPORT_TIMEOUT;
     let has_all_reports =
