@@ -48,12 +48,14 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     );
     let (operator, parameters) = arguments.operator.create_operator()?;
     let operator = operator.with_source(&describe_source("setpoint"));
+    // A command's order counts from before the wait, so that a stop or a newer command during it wins.
+    let (given_at, commands) = (read_clock(), power.is_none().then(start_reading_commands));
     select_gateways(&operator, &arguments.gateways, &parameters)?;
     let is_delivered = match power {
         Some(power) if once => {
             let (expiry, mut submission) = (
                 SystemTime::now() + hold,
-                operator.submit_setpoint(power, hold),
+                operator.submit_delayed_setpoint(power, hold, given_at),
             );
             let receipt = submission.wait_for_replies();
             print_line(&describe_command(&operator, power, expiry, &receipt));
@@ -61,10 +63,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         Some(power) => {
             let (sender, reports) = sync_channel(QUEUE_LENGTH);
-            hold_power(&operator, power, operator.start_hold(power, hold), sender);
+            let duration = hold + (read_clock() - given_at);
+            let hold = operator.start_delayed_hold(power, duration, given_at);
+            hold_power(&operator, power, hold, sender);
             print_reports(&operator, reports)
         }
-        None => follow_standard_input(&operator, hold)?,
+        None => follow_standard_input(&operator, hold, commands.expect("a stream has no power"))?,
     };
     Ok(ExitCode::from(u8::from(!is_delivered)))
 }
@@ -132,12 +136,20 @@ fn read_commands(commands: &SyncSender<Result<(Power, Instant)>>) -> Result<()> 
     Ok(())
 }
 
-/// Returns when the input has ended and the last hold is over, or at an invalid line.
-fn follow_standard_input(operator: &OperatorClient, hold: Duration) -> Result<bool> {
+fn start_reading_commands() -> Receiver<Result<(Power, Instant)>> {
     let (command_sender, commands) = sync_channel(QUEUE_LENGTH);
     thread::spawn(move || {
         drop(read_commands(&command_sender).map_err(|error| command_sender.send(Err(error))))
     });
+    commands
+}
+
+/// Returns when the input has ended and the last hold is over, or at an invalid line.
+fn follow_standard_input(
+    operator: &OperatorClient,
+    hold: Duration,
+    commands: Receiver<Result<(Power, Instant)>>,
+) -> Result<bool> {
     let (report_sender, reports) = sync_channel(QUEUE_LENGTH);
     let printer_operator = operator.clone();
     let printer = thread::spawn(move || print_reports(&printer_operator, reports));

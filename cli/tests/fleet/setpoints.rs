@@ -1,7 +1,7 @@
 //! `nexbridge setpoint` and `status` on a running fleet.
 
 use crate::harness::{TestFleet, assert_contains, wait_until};
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
 #[test]
@@ -76,4 +76,29 @@ fn one_gateway_of_three_delivers_only_a_setpoint_that_names_it() {
     fleet.assert_refused("setpoint 3MW --gateways g7", "not a gateway of this fleet");
     fleet.run("setpoint 3MW --once --gateways g2");
     fleet.wait_for_power(3_000_000);
+}
+
+#[test]
+fn stop_ends_the_setpoints_that_wait_for_the_expiry_of_earlier_ones() {
+    let fleet = TestFleet::create(5, "");
+    fleet.run("fleet up");
+    let clients = ["4MW --hold 5s", "4MW --hold 5s --once", "- --hold 35s"].map(|arguments| {
+        let mut command = fleet.build_command(&format!("setpoint {arguments} --gateways g2"));
+        let mut client = (command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()).unwrap();
+        writeln!(client.stdin.take().unwrap(), "4MW").unwrap();
+        let mut output = BufReader::new(client.stdout.take().unwrap());
+        let mut line = String::new();
+        output.read_line(&mut line).unwrap();
+        assert_contains(&line, &["Waiting"]);
+        (client, output)
+    });
+    // Commands that are closer together are concurrent.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    fleet.run("stop");
+    fleet.run("stop --release");
+    for (mut client, output) in clients {
+        let text = std::io::read_to_string(output).unwrap();
+        assert_contains(&text, &["REFUSED"]);
+        assert_eq!(client.wait().unwrap().code(), Some(1), "{text}");
+    }
 }

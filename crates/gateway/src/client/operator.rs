@@ -132,9 +132,18 @@ impl OperatorClient {
 
     /// Issues a setpoint, which supersedes every earlier one. It does not block.
     pub fn submit_setpoint(&self, power: Power, lifetime: Duration) -> Submission {
-        let now = self.read_clock();
-        let expires_at = now + lifetime;
-        self.start_command(Command::Setpoint { power, expires_at }, now, false)
+        self.submit_delayed_setpoint(power, lifetime, self.read_clock())
+    }
+
+    /// Like `submit_setpoint`, but its order among all commands counts from `given_at`.
+    pub fn submit_delayed_setpoint(
+        &self,
+        power: Power,
+        lifetime: Duration,
+        given_at: Instant,
+    ) -> Submission {
+        let expires_at = self.read_clock() + lifetime;
+        self.start_command(Command::Setpoint { power, expires_at }, given_at, false)
     }
 
     /// Idles every battery, and makes the gateways refuse setpoints until the release.
