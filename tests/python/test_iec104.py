@@ -27,7 +27,7 @@ DELIVERED, AVAILABLE_DISCHARGE, AVAILABLE_CHARGE, COMMANDED, SHORTFALL, UNREACHA
 CIRCULATING, DISCHARGE_15_MIN, OUTCOME = 107, 108, 112
 MIN_AGE, MAX_AGE = 113, 114
 HOLDS_COMMAND, IS_STOPPED = 201, 202
-OUTCOME_REFUSED, OUTCOME_UNKNOWN = 2, 3
+OUTCOME_DELIVERED, OUTCOME_REFUSED, OUTCOME_UNKNOWN = 1, 2, 3
 FRAME_DELAY_S = 0.5
 MEASUREMENT_TYPE, INTERROGATION_TYPE, CLOCK_TYPE = 13, 100, 103
 SPONTANEOUS, NEGATIVE_FLAG = 3, 0x40
@@ -244,3 +244,11 @@ def test_master_switches_over_and_back_with_time_tagged_commands(fleet: Fleet) -
         metrics = fetch_metrics(fleet)
         assert "nexbridge_iec104_connections 2" in metrics
         assert "nexbridge_iec104_failed_connections_total 0" in metrics
+
+        # A master sends no execution after a refused selection.
+        assert main.send_command(SETPOINT, 1.0)
+        main.wait_for_values({OUTCOME: OUTCOME_DELIVERED})
+        main.points[SETPOINT].command_mode = c104.CommandMode.SELECT_AND_EXECUTE
+        main.points[SETPOINT].info = c104.ShortCmd(target=5.0, recorded_at=issued_at)
+        assert not main.points[SETPOINT].transmit(cause=c104.Cot.ACTIVATION)
+        main.wait_for_values({OUTCOME: OUTCOME_REFUSED})

@@ -70,7 +70,7 @@ pub(super) async fn serve_connection(
             session.max_delay = now - asdu.acknowledged_until.unwrap_or(accepted_at);
             let mut given_at = waiting_since;
             let mut hold = station.options.hold;
-            let is_execution = session.is_execution(&request);
+            let is_activation = session.is_activation(&request);
             let mut action =
                 session.handle_request(now, wall_time_ms, request, &snapshot.list_points(now));
             if let Action::Execute(Command::Setpoint(_), request) = &action {
@@ -100,7 +100,7 @@ pub(super) async fn serve_connection(
                 Action::Refuse(reply, reason) => {
                     log::warn!("refused a request from {peer}: {reason}");
                     station.metrics.invalid_requests.inc();
-                    if is_execution {
+                    if is_activation {
                         station.count_command(Some(Outcome::Refused));
                     }
                     link.queue_asdu(reply.encode());

@@ -103,8 +103,9 @@ impl<'a> Session<'a> {
             .then(|| (address, is_selection(address, elements)))
     }
 
-    pub fn is_execution(&self, request: &Asdu) -> bool {
-        matches!(self.find_activation(request), Some((_, false)))
+    /// Whether `request` selects or executes a command.
+    pub fn is_activation(&self, request: &Asdu) -> bool {
+        self.find_activation(request).is_some()
     }
 
     pub fn handle_request(
