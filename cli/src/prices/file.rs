@@ -261,6 +261,14 @@ mod tests {
     }
 
     #[test]
+    fn time_that_names_its_zone_is_read_in_that_zone() {
+        for has_zone in [false, true] {
+            let text = "start_time,price_per_mwh\n2027-10-31T18:00[+09:00],5\n";
+            assert_eq!(read_changes(text, has_zone), Ok(vec![(36, Some(5_000))]));
+        }
+    }
+
+    #[test]
     fn doubtful_rows_are_refused_with_their_cause() {
         for (rows, has_zone, expected) in [
             ("2027-10-31 08:00,5", false, "has no UTC offset"),
@@ -280,6 +288,13 @@ mod tests {
             ("2027-10-31 17:00-18:00,5", true, "may be a period"),
             ("2027-10-31 04:00-05:00,5", true, "may be a period"),
             ("2027-10-31 23:00-00:00,5", false, "may be a period"),
+            ("2027-10-31 08-09,5", true, "may be a period"),
+            ("2027-10-31 1000-1012,5", true, "may be a period"),
+            (
+                "2027-10-31T08:00[Nowhere/City],5",
+                true,
+                "unknown time zone",
+            ),
             (
                 ",ct/MWh\n2027-10-31T08:00Z,5",
                 false,

@@ -3,7 +3,8 @@
 use jiff::Timestamp;
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::temporal::Pieces;
-use jiff::tz::TimeZone;
+use jiff::tz::{Offset, TimeZone};
+use nexbridge_gateway::quantity::find_named_zone;
 use nexbridge_settlement::{Interval, Schedule};
 use nexbridge_types::FleetTime;
 
@@ -61,7 +62,10 @@ fn classify_suffix(text: &str, zone: Option<&TimeZone>) -> Option<Suffix> {
     if offset.seconds() < MIN_OFFSET_S {
         return Some(Suffix::PeriodEnd);
     }
-    let end: Time = end_text.parse().ok().filter(|_| start_text.contains(':'))?;
+    if !end_text.chars().all(|c| c == ':' || c.is_ascii_digit()) {
+        return None;
+    }
+    let end = Time::MIN.wrapping_sub(offset.duration_since(Offset::UTC));
     // Both ends of a period have the same format, and a space precedes them.
     let has_period_format = (start_text.rsplit_once(' '))
         .is_some_and(|(_, time_text)| time_text.len() == end_text.len());
@@ -129,8 +133,9 @@ impl StartTime {
             .or_else(|| formats.find_map(|format| parse_local_time(text, format)))
             .filter(|local: &DateTime| local.year() >= 1970)
             .ok_or("is not a time such as 2027-01-31 08:00+01:00, with a four-digit year and no doubt about day and month")?;
-        let zone =
-            zone.ok_or("has no UTC offset; append one such as Z or +01:00, or pass --time-zone")?;
+        let named_zone = find_named_zone(text)?;
+        let zone = (named_zone.as_ref().or(zone))
+            .ok_or("has no UTC offset; append one such as Z or +01:00, or pass --time-zone")?;
         let candidates = zone.to_ambiguous_timestamp(local);
         let resolve = |time: Result<Timestamp, _>| {
             time.ok()

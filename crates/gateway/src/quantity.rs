@@ -1,5 +1,7 @@
 //! Power, energy and times as operators type and read them.
 
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::TimeZone;
 use nexbridge_types::Power;
 use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
 
@@ -70,16 +72,30 @@ pub fn format_time(time_ms: u64) -> String {
 
 /// Parses an ISO 8601 date or time into milliseconds since the Unix epoch. Without an offset it is UTC.
 pub fn parse_time(text: &str) -> Result<i64, String> {
-    let parse_as_utc = |_| jiff::tz::Offset::UTC.to_timestamp(text.parse()?);
-    let timestamp = text.parse().or_else(parse_as_utc);
+    let zone = find_named_zone(text)?.unwrap_or(TimeZone::UTC);
+    let timestamp = text.parse().or_else(|_| zone.to_timestamp(text.parse()?));
     (timestamp.map(jiff::Timestamp::as_millisecond))
         .map_err(|_| "expected a date or time such as 2027-01-31 or 2027-01-31T08:00+01:00".into())
+}
+
+/// Returns the zone of a time such as `2027-01-31T08:00[Asia/Tokyo]`, which parsing a civil time discards.
+pub fn find_named_zone(text: &str) -> Result<Option<TimeZone>, &'static str> {
+    Pieces::parse(text).map_or(Ok(None), |pieces| {
+        (pieces.to_time_zone()).map_err(|_| "names an unknown time zone")
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::ParsePowerError::*;
     use super::*;
+
+    #[test]
+    fn time_that_names_its_zone_is_not_read_as_utc() {
+        let expected = parse_time("2027-01-31T09:00Z");
+        assert_eq!(parse_time("2027-01-31T18:00[+09:00]"), expected);
+        assert!(parse_time("2027-01-31T18:00[Nowhere/City]").is_err());
+    }
 
     #[test]
     fn ordinary_spellings_are_parsed() {
