@@ -2,7 +2,7 @@
 
 use crate::{OwnerSettings, history_keys, privacy_seeds, settings};
 use anyhow::{Context, Result, ensure};
-use nexbridge_fleet::files::replace_file_with_mode;
+use nexbridge_fleet::files::{get_parent_directory, replace_file_with_mode};
 use nexbridge_ledger::{Identity, LedgerReader};
 use nexbridge_node::{LIMITS_FILE_NAME, StateFile, lock_data_directory};
 use nexbridge_types::NodeId;
@@ -71,17 +71,11 @@ fn copy_secrets(source_directory: &Path, destination_directory: &Path) -> Result
     )
 }
 
-/// Root may restore the directory of a site that runs as another user.
-fn transfer_to_directory_owner(data_directory: &Path) -> Result<()> {
-    let directory = data_directory.metadata()?;
-    for name in RESTORED_FILE_NAMES {
-        let path = data_directory.join(name);
-        if path
-            .metadata()
-            .is_ok_and(|file| file.uid() == 0 && directory.uid() != 0)
-        {
-            chown(&path, Some(directory.uid()), Some(directory.gid()))?;
-        }
+/// Root may write a file for a site that runs as another user.
+pub(crate) fn transfer_to_directory_owner(path: &Path) -> Result<()> {
+    let directory = get_parent_directory(path).metadata()?;
+    if (path.metadata()).is_ok_and(|file| file.uid() == 0 && directory.uid() != 0) {
+        chown(path, Some(directory.uid()), Some(directory.gid()))?;
     }
     Ok(())
 }
@@ -131,15 +125,23 @@ pub fn restore_site(backup_directory: &Path, data_directory: &Path) -> Result<No
         &serde_json::to_vec(&identity)?,
         0o600,
     )?;
-    // Only `site resume` ends a drain.
-    settings.is_drained |= OwnerSettings::load(data_directory).is_ok_and(|own| own.is_drained);
+    // The directory's own limits are newer, and only `site resume` ends a drain.
+    if data_directory.join(settings::FILE_NAME).try_exists()?
+        && let Ok(own) = OwnerSettings::load(data_directory)
+    {
+        let is_drained = settings.is_drained || own.is_drained;
+        settings = own;
+        settings.is_drained = is_drained;
+    }
     copy_secrets(backup_directory, data_directory)?;
     // The directory's own latch, or its clearing, is newer.
     if !data_directory.join(LIMITS_FILE_NAME).try_exists()? {
         copy_optional_file(LIMITS_FILE_NAME, backup_directory, data_directory)?;
     }
     settings.store(data_directory)?;
-    transfer_to_directory_owner(data_directory)?;
+    for name in RESTORED_FILE_NAMES {
+        transfer_to_directory_owner(&data_directory.join(name))?;
+    }
     Ok(identity.site)
 }
 
@@ -151,6 +153,22 @@ mod tests {
         env!("CARGO_MANIFEST_DIR"),
         "/../../tests/fixtures/release-0.2.0-ledger.sqlite"
     );
+
+    #[test]
+    fn backup_restores_the_limits_unless_the_directory_has_its_own() {
+        let [backup, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        std::fs::copy(FIXTURE_PATH, backup.path().join(LEDGER_FILE_NAME)).unwrap();
+        let mut settings = OwnerSettings::default();
+        settings.min_charge_percent = 10.0;
+        settings.store(backup.path()).unwrap();
+        for expected_percent in [10.0, 30.0] {
+            restore_site(backup.path(), data.path()).unwrap();
+            settings = OwnerSettings::load(data.path()).unwrap();
+            assert_eq!(settings.min_charge_percent, expected_percent);
+            settings.min_charge_percent = 30.0;
+            settings.store(data.path()).unwrap();
+        }
+    }
 
     #[test]
     fn backup_restores_the_latch_unless_the_directory_has_its_own_state() {

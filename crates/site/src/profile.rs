@@ -30,5 +30,27 @@ pub fn load_profile(path: &Path) -> Result<Option<InverterProfile>> {
 }
 
 pub fn store_profile(path: &Path, profile: &InverterProfile) -> Result<()> {
-    nexbridge_fleet::replace_file(path, &serde_json::to_vec_pretty(profile)?)
+    nexbridge_fleet::replace_file(path, &serde_json::to_vec_pretty(profile)?)?;
+    crate::backup::transfer_to_directory_owner(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::{MetadataExt, chown};
+
+    #[test]
+    fn profile_belongs_to_the_owner_of_its_directory() {
+        const SITE_USER_ID: u32 = 65_534;
+        let directory = tempfile::tempdir().unwrap();
+        if directory.path().metadata().unwrap().uid() == 0 {
+            chown(directory.path(), Some(SITE_USER_ID), None).unwrap();
+        }
+        let path = directory.path().join("site.inverter.json");
+        let content =
+            r#"{"gain":1,"offset_w":0,"noise_w":0,"refresh_s":0,"delay_s":0,"settling_time_s":0}"#;
+        store_profile(&path, &serde_json::from_str(content).unwrap()).unwrap();
+        let get_owner = |path: &Path| path.metadata().unwrap().uid();
+        assert_eq!(get_owner(&path), get_owner(directory.path()));
+    }
 }
