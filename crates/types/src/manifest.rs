@@ -306,6 +306,14 @@ impl Manifest {
         Some(record.revision)
     }
 
+    /// Returns the revision that has begun the log's `generation`. Release 0.2.0 has recorded none.
+    pub fn find_rebuild_revision(&self, generation: u32) -> Option<u64> {
+        let later_count = self.parameters.log_generation.checked_sub(generation)?;
+        let mut records =
+            (self.revisions.iter()).filter(|record| record.kind == RevisionKind::LogRebuild);
+        Some(records.nth_back(later_count as usize)?.revision)
+    }
+
     /// Whether any of `revisions` ends the period in which it was signed.
     pub fn has_period_end(&self, revisions: RangeInclusive<u64>) -> bool {
         let is_end = |record: &RevisionRecord| {

@@ -80,3 +80,23 @@ fn opening_receipt_after_a_rebuild_within_the_period_of_the_enrollment_starts_wi
     let opening = fleet.sites[&JOINER].saved[&0].acknowledgement.value;
     assert_eq!((opening.period, opening.next_interval), (0, FIRST_INTERVAL));
 }
+
+#[test]
+fn replay_after_a_rebuild_repeats_the_acknowledgement_of_an_earlier_opening_receipt() {
+    let mut fleet = start_fleet_without_joiner();
+    fleet.set_isolated(JOINER, false);
+    fleet.run_for(2 * INTERVAL_S);
+    let expected = fleet.sites[&JOINER].saved[&0].acknowledgement.value;
+    let intact_store = fleet.get_pool(2).get_store().clone();
+    rebuild_log(&mut fleet);
+    fleet.restart_gateway(2, intact_store);
+    fleet.run_for(2 * INTERVAL_S);
+    for index in 0..3 {
+        let opening =
+            (fleet.get_pool(index)).run_query(|queries| queries.find_opening_receipt(JOINER));
+        let acknowledgement = (opening.unwrap().flatten()).map(|saved| saved.acknowledgement.value);
+        assert_eq!(acknowledgement, Some(expected), "gateway {index}");
+    }
+    let next_interval = fleet.sites[&JOINER].get_last().unwrap().next_interval;
+    assert_eq!(Some(next_interval), fleet.get_status(0).next_interval);
+}

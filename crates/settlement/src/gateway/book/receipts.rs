@@ -8,7 +8,6 @@ use crate::gateway::tables::{
     UNRETURNED_SEQUENCES, read_last_receipt,
 };
 use crate::{Acknowledgement, Commitment, CommitmentSum, Receipt};
-use nexbridge_types::manifest::RevisionKind;
 use nexbridge_types::{Manifest, NodeId};
 use std::io;
 
@@ -54,8 +53,9 @@ impl Book {
             }
             None => {
                 let first = self.find_first_interval(store, manifest, site)?;
-                let first =
-                    Self::find_enrollment_period(store, manifest, site, first)?.unwrap_or(first);
+                let first = self
+                    .find_enrollment_period(store, manifest, site, first)?
+                    .unwrap_or(first);
                 (first.period, first)
             }
         };
@@ -135,12 +135,14 @@ impl Book {
     /// Returns the start of the period in which `site` was enrolled, if it may have had receipts in it that a rebuild
     /// has lost. Its receipts for that period tell the close that its sequence has begun anew.
     fn find_enrollment_period(
+        &self,
         store: &impl Store,
         manifest: &Manifest,
         site: NodeId,
         first: Cursor,
     ) -> io::Result<Option<Cursor>> {
-        let precedes_rebuild = (manifest.find_newest_revision(RevisionKind::LogRebuild))
+        // A gateway that replays this entry after a later rebuild must get the same result.
+        let precedes_rebuild = (manifest.find_rebuild_revision(self.progress.generation))
             .is_some_and(|revision| manifest.get_weight_kwh(site, revision) > 0);
         let has_weight = manifest.get_weight_kwh(site, first.weight_revision) > 0;
         let Some(period) =
