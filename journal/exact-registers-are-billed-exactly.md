@@ -14,7 +14,7 @@ then showed nine wrong bills with exact registers. The meter now keeps one invar
 A seeded test combines offset, noise, sign, filter, delay and refresh of the power with step, delay, stalls, recalibration, capacity and losses of the level, and with restarts.
 It compares the bill with the registers at every reading. A second one also freezes the power, and compares at the end. Both run 2,000 seeds.
 
-Still open: a frozen power register that a miscalibrated or stuck level confirms by chance, which 2 of 8,000 seeds of the second test showed.
+[Later work](frozen-power-and-miscalibrated-level.md) has narrowed this. Open at the time: a frozen power register that a miscalibrated or stuck level confirms by chance, which 2 of 8,000 seeds of the second test showed.
 `frozen_power_that_a_miscalibrated_level_confirms_is_not_billed` is expected to fail. While both registers are below 65,536 Wh, a level that jumps in an outage can still add a rollover.
 The older property test of faulty meters exceeds its bound in 15 of 6,000 seeds both before and after this change, none of them among the 2,000 that it runs. `rare_fault_combinations_keep_the_bill_near_the_true_energy` has seven of them as an expected failure.
 

@@ -39,15 +39,25 @@ pub struct RegisterOutage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MaskedCharge(#[serde(with = "postcard::fixint::le")] pub i64);
 
+/// How certain [`MeterState::is_reversed`] is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OrientationStatus {
+    #[default]
+    Unconfirmed,
+    /// The charge level has confirmed it.
+    Confirmed,
+    /// It has changed so shortly after a gap in the readings that late registers may be the cause.
+    Provisional,
+}
+
 /// What a site has learned about its meter. The arrays are of the discharge and the charge register.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MeterState {
     pub id: MeterId,
     /// The device's charge register counts discharge and vice versa, so a sample holds them exchanged.
     pub is_reversed: bool,
-    /// Whether the charge level has confirmed `is_reversed`.
-    pub is_orientation_confirmed: bool,
-    /// Until then, the counted discharge minus the counted charge, which an exchange corrects.
+    pub orientation_status: OrientationStatus,
+    /// Until it is confirmed, the counted discharge minus the counted charge, which an exchange corrects.
     #[serde(with = "postcard::fixint::le")]
     pub unconfirmed_net_wh: i32,
     /// The register has not changed although the battery has moved.

@@ -240,6 +240,10 @@ impl Account {
             Some(
                 "an energy register counts at a wrong rate, so the bill estimates its energy from the power readings; check its scale factor and sign",
             )
+        } else if is_estimated && state.is_reversed {
+            Some(
+                "the meter counts discharge as charge and vice versa, so the bill exchanges its two energy registers; it marks recent energy as an estimate",
+            )
         } else if is_estimated && state.id.source != MeterSource::Integrator {
             Some(
                 "the energy registers were unreadable, stalled or inconsistent, so the bill estimates that energy or its interval",

@@ -12,13 +12,49 @@ use super::motion::Motion;
 const MAX_RELATIVE_DIFFERENCE: f64 = 0.06;
 /// A comparison is complete after this many times its constant tolerance in energy.
 const TOLERANCE_COUNT: f64 = 16.0;
+/// The least ratio of the level to the power that passes a comparison in one direction.
+const MIN_GAIN: f64 = 0.75;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Finding {
     /// The power has changed, so the next confirmation covers everything until now.
     PowerChanged,
-    Confirmed,
+    Confirmed(Calibration),
     Refuted,
+}
+
+/// The decrease of the stored energy since the power has changed.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Calibration {
+    level_wh: f64,
+    power_wh: f64,
+}
+
+/// The movement of the stored energy in the disputed windows, according to each source.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Dispute {
+    level_wh: f64,
+    power_wh: f64,
+    count_wh: f64,
+}
+
+impl Dispute {
+    pub fn add_window(&mut self, level_decrease_wh: f64, likely_wh: [i64; 2], counts_wh: [i64; 2]) {
+        let [power_wh, count_wh] = [likely_wh, counts_wh].map(compute_decrease_wh);
+        let sign = (power_wh + count_wh).signum();
+        self.level_wh += sign * level_decrease_wh;
+        self.power_wh += sign * power_wh;
+        self.count_wh += sign * count_wh;
+    }
+
+    /// Whether the level, divided by its gain in `calibration`, is nearer to the counts than to the power.
+    pub fn favors_counts(self, calibration: Calibration) -> bool {
+        let gain = calibration.level_wh / calibration.power_wh;
+        // Another gain passes a comparison only if its two directions cancel each other.
+        let level_wh = self.level_wh / gain;
+        (MIN_GAIN..=1.0 / MIN_GAIN).contains(&gain)
+            && (level_wh - self.count_wh).abs() < (level_wh - self.power_wh).abs()
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,9 +78,12 @@ impl Sums {
         self.integrals_wh[0] + self.integrals_wh[1]
     }
 
+    fn compute_expected_wh(&self) -> f64 {
+        compute_decrease_wh(self.integrals_wh.map(|wh| wh as i64))
+    }
+
     fn is_consistent(&self, tolerance_wh: f64, limits: Limits) -> bool {
-        let expected_wh = compute_decrease_wh(self.integrals_wh.map(|wh| wh as i64));
-        (self.level_decrease_wh - expected_wh).abs()
+        (self.level_decrease_wh - self.compute_expected_wh()).abs()
             <= tolerance_wh
                 + limits.compute_offset_wh(self.elapsed_ms)
                 + MAX_RELATIVE_DIFFERENCE * self.get_throughput_wh()
@@ -91,7 +130,10 @@ impl Agreement {
                     && sums.get_throughput_wh() > TOLERANCE_COUNT * tolerance_wh =>
             {
                 self.restart_comparison(false);
-                Some(Finding::Confirmed)
+                Some(Finding::Confirmed(Calibration {
+                    level_wh: sums.level_decrease_wh,
+                    power_wh: sums.compute_expected_wh(),
+                }))
             }
             _ => None,
         }

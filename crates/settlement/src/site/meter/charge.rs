@@ -96,6 +96,19 @@ impl ChargeChange {
             && !self.is_within(counts_wh, resolution_wh)
     }
 
+    /// Whether the level has moved by as much as each register has counted beyond `likely_wh`.
+    pub fn covers_counts(&self, counts_wh: [i64; 2], likely_wh: [i64; 2], limits: Limits) -> bool {
+        let residual_wh = self.compute_residual_wh(likely_wh);
+        let margin_wh = (limits.level_step_wh + limits.get_tolerance_wh()) as f64;
+        [residual_wh, -residual_wh]
+            .into_iter()
+            .enumerate()
+            .all(|(index, level_wh)| {
+                let unobserved_wh = (counts_wh[index] - likely_wh[index]) as f64;
+                unobserved_wh <= (1.0 + 2.0 * RELATIVE_ERROR) * level_wh.max(0.0) + margin_wh
+            })
+    }
+
     /// Returns whether `increases_wh` can be the energy of consecutive readings. A constant level
     /// gives `None`, because it may be coarse or frozen.
     pub fn confirm_increases(&self, increases_wh: [i64; 2], limits: Limits) -> Option<bool> {

@@ -72,6 +72,8 @@ struct Device {
     earlier_total: Registers,
     /// The largest error of the bill at any reading.
     max_error_wh: i64,
+    /// The time of the latest reading that the meter has marked as an estimate.
+    estimated_at_s: Option<usize>,
 }
 
 impl Device {
@@ -98,6 +100,7 @@ impl Device {
             meter: None,
             earlier_total: Registers::default(),
             max_error_wh: 0,
+            estimated_at_s: None,
         }
     }
 
@@ -168,6 +171,9 @@ impl Device {
         let meter = (self.meter)
             .get_or_insert_with(|| FreezeFilter::new(build_sample(time, &reading, charge), limits));
         meter.handle_reading(time, &reading, charge, limits);
+        if meter.get_meter().is_estimating() {
+            self.estimated_at_s = Some(self.history.len());
+        }
         self.max_error_wh = self.max_error_wh.max(self.compute_error_wh());
     }
 
@@ -187,6 +193,11 @@ impl Device {
         self.earlier_total += meter.get_meter().get_total();
         *meter = FreezeFilter::new(meter.get_meter().get_sample(), meter.get_meter().limits);
         (0..downtime_s).for_each(|_| self.advance_battery(power));
+    }
+
+    /// Whether one of the readings of the last `duration_s` is marked as an estimate.
+    fn has_estimated_within(&self, duration_s: usize) -> bool {
+        (self.estimated_at_s).is_some_and(|time_s| time_s + duration_s > self.history.len())
     }
 
     fn get_counts_wh(&self) -> [i64; 2] {
@@ -350,9 +361,18 @@ fn estimate_of_a_false_stall_is_withdrawn_after_other_windows() {
 
 /// The power freezes at about the rate that the level shows, which is 15% below that of the counts.
 #[test]
-#[should_panic(expected = "right: 0")]
 fn frozen_power_that_a_miscalibrated_level_confirms_is_not_billed() {
-    assert_eq!(run_random_device(6_535, true).compute_error_wh(), 0);
+    for seed in [6_535, 11_072, 16_640, 25_529] {
+        let error_wh = run_random_device(seed, true).compute_error_wh();
+        assert_eq!(error_wh, 0, "seed = {seed}");
+    }
+}
+
+/// A known issue: the level sticks while the power is frozen, as if the register counted too fast.
+#[test]
+#[should_panic(expected = "right: 0")]
+fn frozen_power_that_a_stuck_level_confirms_is_not_billed() {
+    assert_eq!(run_random_device(4_105, true).compute_error_wh(), 0);
 }
 
 #[test]
@@ -461,58 +481,101 @@ fn reversed_meter_with_the_sign_option_is_exchanged_while_the_direction_alternat
     }
 }
 
-/// A known issue: the direction changes more often than a late level allows a comparison.
+#[test]
+fn reversed_meter_without_the_sign_option_is_exchanged_while_the_direction_alternates() {
+    for cycle in [[(3, -0.1), (30, 0.8)], [(20, 0.5), (60, -0.7)]] {
+        assert_eq!(
+            compute_reversed_cycle_error_wh(cycle, false),
+            0,
+            "{cycle:?}"
+        );
+    }
+}
+
+fn run_balanced_load_on_a_reversed_meter() -> Device {
+    let mut device = Device::new(NO_DEFECTS);
+    device.is_reversed = true;
+    for (duration_s, power) in [(5, 0.5), (5, -0.55)].repeat(100) {
+        device.run_for(duration_s, power);
+    }
+    device
+}
+
+#[test]
+fn reversed_meter_is_marked_until_it_is_exchanged() {
+    assert!(run_balanced_load_on_a_reversed_meter().has_estimated_within(1));
+}
+
+/// A known issue: a correct meter with a power of the wrong sign and a level that is 5 s late gives the same readings.
 #[test]
 #[should_panic(expected = "right: 0")]
-fn reversed_meter_without_the_sign_option_is_exchanged_while_the_direction_alternates() {
+fn reversed_meter_is_exchanged_under_a_balanced_load() {
     assert_eq!(
-        compute_reversed_cycle_error_wh([(3, -0.1), (30, 0.8)], false),
+        run_balanced_load_on_a_reversed_meter().compute_error_wh(),
         0
     );
+}
+
+fn replace_meter_in_an_outage(differences_wh: [i64; 2]) -> Device {
+    let mut device = Device::new(NO_DEFECTS);
+    device.run_for(100, 0.8);
+    device.restart_site(600, 0.0);
+    device.start_wh = [0, 1].map(|index| device.start_wh[index] + differences_wh[index]);
+    device.run_for(100, 0.0);
+    device
+}
+
+#[test]
+fn counts_of_an_outage_that_the_level_does_not_cover_are_marked_without_a_serial_number() {
+    for differences_wh in [[25_000, 1_000], [0, 2_000], [20_000, 22_000]] {
+        let device = replace_meter_in_an_outage(differences_wh);
+        assert!(device.has_estimated_within(100), "{differences_wh:?}");
+    }
+    assert_eq!(replace_meter_in_an_outage([0, 0]).estimated_at_s, None);
 }
 
 /// A known issue: an exact meter with a stuck level gives the same readings.
 #[test]
 #[should_panic(expected = "left: 25000")]
 fn replacement_without_a_serial_number_and_with_slightly_higher_counts_is_not_billed() {
-    let mut device = Device::new(NO_DEFECTS);
-    device.run_for(100, 0.8);
-    device.restart_site(600, 0.0);
-    device.start_wh[0] += 25_000;
-    device.start_wh[1] += 1_000;
-    device.run_for(100, 0.0);
+    let device = replace_meter_in_an_outage([25_000, 1_000]);
     assert_eq!(device.compute_error_wh(), 0);
 }
 
-/// A known issue: a 16-bit register that has rolled over gives the same readings.
-#[test]
-#[should_panic(expected = "left: 65536")]
-fn level_jump_in_an_outage_adds_no_rollover_to_low_counts() {
+fn recalibrate_level_in_an_outage() -> Device {
     let mut device = Device::new(NO_DEFECTS);
     device.start_wh = [10_000, 20_000];
     device.run_for(30, 0.8);
     device.restart_site(600, 0.01);
     device.history.last_mut().unwrap().1 -= 3.5;
     device.run_for(100, 0.0);
-    assert_eq!(device.compute_error_wh(), 0);
+    device
+}
+
+/// A known issue: a 16-bit register that has rolled over gives the same readings.
+#[test]
+#[should_panic(expected = "left: 65536")]
+fn level_jump_in_an_outage_adds_no_rollover_to_low_counts() {
+    assert_eq!(recalibrate_level_in_an_outage().compute_error_wh(), 0);
+}
+
+fn start_new_meter_in_an_outage() -> Device {
+    let mut device = Device::new(NO_DEFECTS);
+    (device.start_wh, device.is_level_stuck) = ([0, 0], true);
+    device.run_for(10, 0.0);
+    device.restart_site(200, 0.8);
+    device.run_for(100, 0.0);
+    device
 }
 
 /// A known issue: a replacement whose first readings are zeros gives the same readings.
 #[test]
 #[should_panic(expected = "right: 0")]
 fn first_counts_of_a_new_meter_in_an_outage_are_billed_with_a_stuck_level() {
-    let mut device = Device::new(NO_DEFECTS);
-    (device.start_wh, device.is_level_stuck) = ([0, 0], true);
-    device.run_for(10, 0.0);
-    device.restart_site(200, 0.8);
-    device.run_for(100, 0.0);
-    assert_eq!(device.compute_error_wh(), 0);
+    assert_eq!(start_new_meter_in_an_outage().compute_error_wh(), 0);
 }
 
-/// A known issue: a reversed meter with a level of whole points gives the same readings.
-#[test]
-#[should_panic(expected = "right: 0")]
-fn wrong_power_sign_and_a_recalibration_exchange_no_registers() {
+fn recalibrate_level_with_a_wrong_power_sign() -> Device {
     let mut device = Device::new(Defects {
         power_sign: -1.0,
         level_step_percent: 1.0,
@@ -521,7 +584,31 @@ fn wrong_power_sign_and_a_recalibration_exchange_no_registers() {
     device.run_for(10, 0.8);
     device.history.last_mut().unwrap().1 += 1.0;
     device.run_for(10, 0.8);
+    device
+}
+
+/// A known issue: a reversed meter with a level of whole points gives the same readings.
+#[test]
+#[should_panic(expected = "right: 0")]
+fn wrong_power_sign_and_a_recalibration_exchange_no_registers() {
+    let device = recalibrate_level_with_a_wrong_power_sign();
     assert_eq!(device.compute_error_wh(), 0);
+}
+
+#[test]
+fn false_exchange_is_marked_until_the_level_undoes_it() {
+    let mut device = recalibrate_level_with_a_wrong_power_sign();
+    for _ in 0..600 {
+        assert!(device.compute_error_wh() == 0 || device.has_estimated_within(1));
+        device.run_for(1, 0.8);
+    }
+    assert_eq!(device.compute_error_wh(), 0);
+}
+
+#[test]
+fn ambiguous_outages_are_marked() {
+    assert!(recalibrate_level_in_an_outage().has_estimated_within(100));
+    assert!(start_new_meter_in_an_outage().has_estimated_within(100));
 }
 
 /// Returns the final error of a random load, with registers that are up to a minute late.
@@ -566,9 +653,10 @@ fn late_counts_of_a_movement_during_a_restart_exchange_no_registers() {
     }
 }
 
-/// A known issue: the registers of this seed are 27 s late. About 1 in 150 seeds fails.
 #[test]
-#[should_panic(expected = "right: 0")]
 fn late_registers_are_billed_exactly_across_restarts() {
-    assert_eq!(compute_late_register_error_wh(68, true), 0);
+    for seed in 0..2_500 {
+        let error_wh = compute_late_register_error_wh(seed, true);
+        assert_eq!(error_wh, 0, "seed = {seed}");
+    }
 }

@@ -20,6 +20,7 @@ mod register;
 mod step;
 #[cfg(test)]
 mod tests;
+mod trend;
 mod window;
 
 pub(super) use charge::ChargeMask;
@@ -27,7 +28,7 @@ pub(super) use estimate::MAX_READING_GAP_MS;
 pub(super) use freeze::FreezeFilter;
 pub(super) use limits::Limits;
 
-use crate::{MaskedCharge, MeterState, Registers, Sample};
+use crate::{MaskedCharge, MeterState, OrientationStatus, Registers, Sample};
 use charge::{ChargeChange, compute_earlier_charge};
 use estimate::Estimate;
 use motion::Motion;
@@ -105,8 +106,8 @@ pub(super) struct Meter {
     orientation: Orientation,
     /// Whether the reading at `time` was the first of another meter.
     is_replaced: bool,
-    /// Whether it follows a rollover that only the charge level suggests.
-    has_inferred_rollover: bool,
+    /// Whether its energy rests on one of several explanations, or corrects that of earlier readings.
+    is_inferred: bool,
     time: FleetTime,
     /// The power at `time`, if it is known.
     power_w: Option<i64>,
@@ -143,7 +144,7 @@ impl Meter {
             id: state.id,
             orientation: Orientation::new(state, limits),
             is_replaced: false,
-            has_inferred_rollover: false,
+            is_inferred: false,
             last_charge: None,
             last_values: Registers::default(),
             time: baseline.time,
@@ -291,6 +292,7 @@ impl Meter {
 
     /// Continues with the registers exchanged, and moves `moved_wh` of their counts from discharge to charge.
     fn exchange_registers(&mut self, moved_wh: i64, charge: MaskedCharge) {
+        self.is_inferred = true;
         self.window.revoke_disputes();
         let mut totals_wh = self.window.get_totals_wh(&self.registers);
         totals_wh[0] -= self.registers[0].get_likely_wh() + moved_wh;
@@ -320,6 +322,7 @@ impl Meter {
             values_wh,
             is_count_from_zero: self.has_fallen_to_zero && fits_estimates(values_wh, estimates),
             is_same_meter: previous_id == id || previous_id.source == MeterSource::Unknown,
+            has_serial_number: previous_id.compare_meters(id).is_some(),
             charge_change: ChargeChange::new(self.charge, charge, self.charge_step, self.limits)
                 .filter(|_| self.has_reading_gap && values_wh != [0, 0]),
             limits: self.limits,
@@ -328,7 +331,7 @@ impl Meter {
             .choose_successors()
             .filter(|_| previous_id.compare_meters(id) != Some(false));
         self.is_replaced = successors.is_none();
-        self.has_inferred_rollover = successors.is_some_and(|(_, is_inferred)| is_inferred);
+        self.is_inferred = successors.is_some_and(|(_, is_inferred)| is_inferred);
         match successors {
             Some((successors, _)) => self.registers = successors,
             None => (self.registers.iter_mut().zip(values_wh))
@@ -354,8 +357,9 @@ impl Meter {
     /// Whether the newest energy is not only a count of the registers.
     pub fn is_estimating(&self) -> bool {
         self.is_replaced
-            || self.has_inferred_rollover
+            || self.is_inferred
             || self.window.is_unconfirmed
+            || self.orientation.is_doubtful(self.limits)
             || self.id.source == MeterSource::Integrator
             || self.window.list_overruled().contains(&true)
             || self.registers.iter().any(Register::is_estimating)
@@ -379,9 +383,9 @@ impl Meter {
             meter: MeterState {
                 id: self.id,
                 is_reversed: orientation.is_reversed,
-                is_orientation_confirmed: orientation.is_confirmed,
+                orientation_status: orientation.get_status(),
                 unconfirmed_net_wh: (orientation.unconfirmed_wh
-                    * i64::from(!orientation.is_confirmed))
+                    * i64::from(orientation.get_status() != OrientationStatus::Confirmed))
                 .try_into()
                 .unwrap_or(0),
                 is_stalled: self.registers.each_ref().map(Register::is_stalled),

@@ -21,6 +21,11 @@ impl Motion {
         [self.level_decrease_wh, -self.level_decrease_wh][index]
     }
 
+    /// Returns 1 if the charge level has fallen, and -1 if it has risen.
+    pub fn get_level_sign(&self) -> i64 {
+        i64::from(self.level_decrease_wh > 0.0) - i64::from(self.level_decrease_wh < 0.0)
+    }
+
     /// Returns the integrated discharge minus the integrated charge.
     pub fn get_net_wh(&self) -> f64 {
         self.estimates[0].get_exact_wh() - self.estimates[1].get_exact_wh()

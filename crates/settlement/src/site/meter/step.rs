@@ -25,6 +25,8 @@ pub(super) struct Step {
     pub is_count_from_zero: bool,
     /// Whether nothing in the meter's identity suggests a replacement.
     pub is_same_meter: bool,
+    /// Whether the identity would show one.
+    pub has_serial_number: bool,
     /// Present after a gap in the readings.
     pub charge_change: Option<ChargeChange>,
     pub limits: Limits,
@@ -32,7 +34,8 @@ pub(super) struct Step {
 
 impl Step {
     /// Returns `None` if the charge level shows that the values are those of another meter. The flag says
-    /// whether the energy includes a rollover that the values and the power readings do not prove.
+    /// whether the energy includes a rollover that the values and the power readings do not prove, or
+    /// counts that may be those of another meter.
     pub fn choose_successors(&self) -> Option<([Register; 2], bool)> {
         let best = (self.list_candidates().into_iter())
             .min_by_key(|candidate| self.compute_score(candidate))
@@ -56,7 +59,11 @@ impl Step {
         let has_inferred_rollover = best.iter().any(|explanation| {
             explanation.cause == Some(Discontinuity::Rollover) && !explanation.is_conclusive
         });
-        (is_trusted || !is_refuted).then_some((successors, has_inferred_rollover))
+        let may_be_replaced = !self.has_serial_number
+            && (self.charge_change.as_ref())
+                .is_some_and(|change| !change.covers_counts(counts_wh, likely_wh, self.limits));
+        (is_trusted || !is_refuted)
+            .then_some((successors, has_inferred_rollover || may_be_replaced))
     }
 
     fn list_candidates(&self) -> Vec<Candidate> {

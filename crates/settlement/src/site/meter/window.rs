@@ -4,7 +4,7 @@
 //! the rating cannot explain its count, or if the power readings and the charge level agree against it.
 
 use super::Limits;
-use super::agreement::{Agreement, Finding};
+use super::agreement::{Agreement, Dispute, Finding};
 use super::backlog::MAX_LEVEL_DELAY_MS;
 use super::charge::{ChargeChange, compute_decrease_wh};
 use super::delay::DelayCheck;
@@ -64,6 +64,7 @@ pub(super) struct Window {
     is_stall_doubtful: [bool; 2],
     elapsed_ms: u64,
     estimates: [Estimate; 2],
+    level_decrease_wh: f64,
     /// What prompt registers have counted while the power was in the other direction.
     opposed_wh: i64,
     /// The consecutive checks in which a count has not fit the power readings.
@@ -73,6 +74,7 @@ pub(super) struct Window {
     verdicts: [Verdict; 2],
     corrections: [Correction; 2],
     agreement: Agreement,
+    dispute: Dispute,
     review: Option<Review>,
     delay_check: DelayCheck,
     /// A billed count does not fit the power readings, and the charge level does not confirm it.
@@ -105,6 +107,7 @@ impl Window {
             is_stall_doubtful: [false; 2],
             elapsed_ms: 0,
             estimates: Default::default(),
+            level_decrease_wh: 0.0,
             opposed_wh: 0,
             failed_check_count: 0,
             earlier_verdicts: verdicts,
@@ -115,6 +118,7 @@ impl Window {
                 newer_wh: disputed_wh[index],
             }),
             agreement: Agreement::default(),
+            dispute: Dispute::default(),
             review: None,
             delay_check: DelayCheck::default(),
             is_unconfirmed: false,
@@ -130,10 +134,14 @@ impl Window {
                 _ => correction.final_wh += correction_wh,
             }
         }
+        if self.verdicts.contains(&Verdict::Disputed) {
+            let (likely_wh, counts_wh) = (self.get_likely_wh(), self.get_counts_wh(registers));
+            (self.dispute).add_window(self.level_decrease_wh, likely_wh, counts_wh);
+        }
         (self.start_registers, self.start_charge) = (*registers, charge);
         self.max_catch_ups_wh = registers.map(|register| *register.get_pending_range_wh().end());
         (self.elapsed_ms, self.failed_check_count) = (0, 0);
-        (self.estimates, self.opposed_wh) = Default::default();
+        (self.estimates, self.level_decrease_wh, self.opposed_wh) = Default::default();
         self.earlier_verdicts = self.verdicts;
         self.is_stall_doubtful =
             [0, 1].map(|index| self.is_stall_doubtful[index] && registers[index].is_stalled());
@@ -156,6 +164,7 @@ impl Window {
         limits: Limits,
     ) {
         self.elapsed_ms += motion.elapsed_ms;
+        self.level_decrease_wh += motion.level_decrease_wh;
         for (is_doubtful, register) in self.is_stall_doubtful.iter_mut().zip(registers) {
             *is_doubtful |= register.is_stalled() && self.agreement.is_refuted;
         }
@@ -184,13 +193,19 @@ impl Window {
                     correction.older_wh += std::mem::take(&mut correction.newer_wh);
                 }
             }
-            Some(Finding::Confirmed) => {
+            Some(Finding::Confirmed(calibration)) if self.dispute.favors_counts(calibration) => {
+                self.revoke_disputes();
+            }
+            Some(Finding::Confirmed(_)) => {
                 self.review = None;
                 for (correction, verdict) in self.corrections.iter_mut().zip(&mut self.verdicts) {
                     if *verdict == Verdict::Disputed && correction.older_wh != 0 {
                         *verdict = Verdict::Miscounting;
                     }
                     correction.final_wh += std::mem::take(&mut correction.older_wh);
+                }
+                if (self.corrections.iter()).all(|correction| correction.newer_wh == 0) {
+                    self.dispute = Dispute::default();
                 }
             }
             Some(Finding::Refuted) => self.revoke_disputes(),
@@ -241,7 +256,7 @@ impl Window {
     }
 
     fn end_disputes(&mut self) {
-        self.review = None;
+        (self.review, self.dispute) = Default::default();
         for verdict in self.verdicts.iter_mut().chain(&mut self.earlier_verdicts) {
             if *verdict == Verdict::Disputed {
                 *verdict = Verdict::Counting;
