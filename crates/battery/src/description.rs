@@ -103,6 +103,9 @@ pub(crate) struct Fault {
     pub point: Point,
     pub value: f64,
     pub cause: String,
+    /// The inverter still runs, but follows another controller.
+    #[serde(default, rename = "local_control")]
+    pub is_local_control: bool,
 }
 
 /// docs/devices.md describes each key.

@@ -1,5 +1,6 @@
 //! Decodes a device's registers according to its description.
 
+use crate::description::Fault;
 use crate::register_map::{RegisterMap, Schedule};
 use crate::{ChargeOffset, DeviceDescription, DeviceError, Point, TrueCharge};
 use nexbridge_types::{BatteryReading, Energy, MeterId, MeterSource, Power};
@@ -257,9 +258,22 @@ pub(crate) fn decode_charge(
 }
 
 /// A status point that is not implemented does not stop the battery.
+fn iterate_active_faults<'a>(
+    map: &RegisterMap,
+    description: &'a DeviceDescription,
+) -> impl Iterator<Item = &'a Fault> {
+    (description.faults.iter())
+        .filter(|fault| map.get_latest_value(&fault.point) == Some(fault.value))
+}
+
+/// Whether the device reports local control, and no other fault.
+pub(crate) fn is_under_local_control(map: &RegisterMap, description: &DeviceDescription) -> bool {
+    let mut faults = iterate_active_faults(map, description).peekable();
+    faults.peek().is_some() && faults.all(|fault| fault.is_local_control)
+}
+
 pub(crate) fn find_fault(map: &RegisterMap, description: &DeviceDescription) -> Option<String> {
-    let mut faults = description.faults.iter();
-    let fault = faults.find(|fault| map.get_latest_value(&fault.point) == Some(fault.value))?;
+    let fault = iterate_active_faults(map, description).next()?;
     Some(format!(
         "{} ({} is {})",
         fault.cause, fault.point, fault.value

@@ -73,6 +73,8 @@ pub struct BatteryReading {
     pub charged_energy: Energy,
     /// False while the inverter reports that it is tripped, off or disconnected.
     pub is_operating: bool,
+    /// Whether local control is the only reason against `is_operating`, so that the inverter still runs.
+    pub is_under_local_control: bool,
     /// The step of the two energy registers.
     pub energy_step: Energy,
     pub meter_id: MeterId,
@@ -95,6 +97,7 @@ impl Default for BatteryReading {
             discharged_energy: Energy::ZERO,
             charged_energy: Energy::ZERO,
             is_operating: true,
+            is_under_local_control: false,
             energy_step: Energy(1),
             is_power_negated: false,
             meter_id: MeterId::default(),

@@ -18,7 +18,9 @@ mod watchdog;
 pub use blocking::BlockingDriver;
 pub use meter_reader::MeterReader;
 
-use crate::measurement::{EnergyCounters, MeterSample, decode_charge, find_fault, identify_meter};
+use crate::measurement::{
+    EnergyCounters, MeterSample, decode_charge, find_fault, identify_meter, is_under_local_control,
+};
 use crate::{
     Battery, BatteryEvent, ChargeOffset, DeviceDescription, DeviceError, Identity, Measurement,
     Ratings,
@@ -230,6 +232,7 @@ impl BatteryDriver {
             (sample.energy).unwrap_or_else(|| self.integrator.add_reading(now, sample.power));
         let meter_id = identify_meter(meter_map, meter_description);
         let is_power_negated = meter_description.is_power_negated;
+        let is_under_local_control = is_under_local_control(map, description);
         let mut ratings = Ratings::decode(map, description);
         (self.range_limit).handle_sample(now, sample.power, sample.power_range);
         let exceeded_power_range = self.range_limit.limit_ratings(now, &mut ratings);
@@ -258,6 +261,7 @@ impl BatteryDriver {
             energy_step: energy.step,
             meter_id,
             is_power_negated,
+            is_under_local_control,
             max_charge: self.status.ratings.max_charge,
             max_discharge: self.status.ratings.max_discharge,
             write_interval: self

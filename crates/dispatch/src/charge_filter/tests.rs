@@ -221,15 +221,69 @@ fn unmetered_charging_does_not_latch_a_battery_whose_level_has_followed_its_powe
     assert_eq!(bench.device.get_learned_limits().latch, None);
 }
 
-/// The readings equal those of a battery with two wrong signs.
+/// Runs as much of `power_w` as the site allows, while the level also rises by `unmetered_percent` per second.
+/// Returns the number of seconds in which the battery was latched.
+fn count_latched_seconds(
+    bench: &mut Bench,
+    duration_s: usize,
+    power_w: f64,
+    unmetered_percent: f64,
+) -> usize {
+    (0..duration_s)
+        .filter(|_| {
+            let is_latched = bench.device.get_learned_limits().latch.is_some();
+            bench.level_percent += unmetered_percent;
+            bench.run_second(power_w * f64::from(!is_latched));
+            is_latched
+        })
+        .count()
+}
+
+/// During the discharge, the readings equal those of a battery with two wrong signs.
 #[test]
-#[should_panic(expected = "the battery is latched")]
-fn known_issue_unmetered_charging_from_the_start() {
-    let mut bench = Bench::new(0.9, f64::round);
-    for _ in 0..200 {
-        bench.level_percent += 0.1;
-        bench.run_second(RATING_W / 2.0);
+fn unmetered_charging_from_the_start_ends_its_latch() {
+    for has_restart in [false, true] {
+        let mut bench = Bench::new(0.9, f64::round);
+        assert!(count_latched_seconds(&mut bench, 130, RATING_W / 4.0, 0.05) > 0);
+        if has_restart {
+            let limits = bench.device.get_learned_limits();
+            bench.device = Device::new(*bench.device.get_nameplate());
+            bench.device.restore_limits(limits);
+        }
+        count_latched_seconds(&mut bench, 140, RATING_W / 4.0, 0.05);
+        assert_eq!(
+            count_latched_seconds(&mut bench, 600, RATING_W / 4.0, 0.05),
+            0
+        );
+        assert!(bench.device.predict_power(bench.now, RATING_W) > RATING_W / 2.0);
     }
-    let latch = bench.device.get_learned_limits().latch;
-    assert_eq!(latch, None, "the battery is latched");
+}
+
+#[test]
+fn unmetered_charging_at_zero_power_prevents_the_latch() {
+    let mut bench = Bench::new(0.9, f64::round);
+    count_latched_seconds(&mut bench, 140, 0.0, 0.05);
+    assert_eq!(
+        count_latched_seconds(&mut bench, 600, RATING_W / 4.0, 0.05),
+        0
+    );
+}
+
+#[test]
+fn late_level_or_a_recalibration_ends_no_latch() {
+    let mut bench = Bench::new(0.9, |level| 100.0 - level);
+    bench.charge_delay_s = 90;
+    count_latched_seconds(&mut bench, 400, RATING_W / 2.0, 0.0);
+    bench.level_percent -= 5.0;
+    assert_eq!(
+        count_latched_seconds(&mut bench, 600, RATING_W / 2.0, 0.0),
+        600
+    );
+}
+
+#[test]
+fn level_that_falls_during_a_charge_latches_despite_unmetered_charging() {
+    let mut bench = Bench::new(0.9, |level| 100.0 - level);
+    count_latched_seconds(&mut bench, 140, 0.0, -0.05);
+    assert!(count_latched_seconds(&mut bench, 140, -RATING_W / 2.0, 0.0) > 0);
 }

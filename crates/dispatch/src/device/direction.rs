@@ -1,12 +1,14 @@
 //! Detects a charge level that moves against the metered power.
 //!
 //! If the setpoint and the power both have the wrong sign, they agree with each other, and only the level shows that
-//! the battery runs against the command.
+//! the battery runs against the command. Charging that bypasses the meter, such as DC-coupled solar power, gives the
+//! same readings during a discharge, but also raises the level at 0 W.
 
+use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate};
 use std::ops::RangeInclusive;
 
-use super::READING_TIMEOUT;
+use super::{MAX_STANDBY_SHARE, READING_TIMEOUT};
 use crate::charge_filter::{MAX_LEVEL_DELAY, MAX_STEP_PERCENT};
 
 /// Losses cannot reverse a power above this share of the rating.
@@ -15,6 +17,8 @@ const MIN_POWER_SHARE: f64 = 0.05;
 /// reverse. A recalibration of the level has no such proportion.
 const MIRROR_RATIOS: RangeInclusive<f64> = 0.5..=2.0;
 const MIN_WINDOW_COUNT: u32 = 2;
+/// The offset makes the difference between two whole points inexact.
+const MIN_WINDOW_PERCENT: f64 = 0.99 * MAX_STEP_PERCENT;
 
 /// Consecutive readings of one direction. It ends when the level has changed by its coarsest step.
 #[derive(Clone, Copy)]
@@ -24,8 +28,20 @@ struct Window {
     read_at: Instant,
 }
 
+/// Consecutive readings at 0 W.
+#[derive(Clone, Copy)]
+struct IdleRun {
+    started_at: Instant,
+    read_at: Instant,
+    start_percent: f64,
+    /// How often the level has risen by its coarsest step since no delay explains that.
+    rise_count: u32,
+}
+
 #[derive(Default)]
 pub(super) struct DirectionMonitor {
+    idle_run: Option<IdleRun>,
+    has_unmetered_charging: bool,
     window: Option<Window>,
     mirrored_window_count: u32,
     agreeing_window_count: u32,
@@ -37,6 +53,41 @@ pub(super) struct DirectionMonitor {
 }
 
 impl DirectionMonitor {
+    /// Returns true once, when the level has kept rising at 0 W. A rise then is no evidence of a wrong sign.
+    pub fn detect_unmetered_charging(
+        &mut self,
+        now: Instant,
+        reading: &BatteryReading,
+        nameplate: &Nameplate,
+    ) -> bool {
+        let percent = reading.charge.get_percent();
+        let max_power = (MAX_STANDBY_SHARE + InverterProfile::MAX_OFFSET_SHARE)
+            * nameplate.get_rating().0 as f64;
+        if self.has_unmetered_charging || (reading.power.0 as f64).abs() > max_power {
+            self.idle_run = None;
+            return false;
+        }
+        (self.idle_run).take_if(|run| now - run.read_at > MAX_LEVEL_DELAY);
+        let run = self.idle_run.get_or_insert(IdleRun {
+            started_at: now,
+            read_at: now,
+            start_percent: percent,
+            rise_count: 0,
+        });
+        run.read_at = now;
+        let rise_percent = percent - run.start_percent;
+        if now - run.started_at <= MAX_LEVEL_DELAY + READING_TIMEOUT
+            || rise_percent <= -MIN_WINDOW_PERCENT
+        {
+            (run.start_percent, run.rise_count) = (percent, 0);
+        } else if rise_percent >= MIN_WINDOW_PERCENT {
+            (run.start_percent, run.rise_count) = (percent, run.rise_count + 1);
+        }
+        self.has_unmetered_charging = run.rise_count >= MIN_WINDOW_COUNT;
+        self.mirrored_window_count *= u32::from(!self.has_unmetered_charging);
+        self.has_unmetered_charging
+    }
+
     /// Returns whether the level has mirrored the power in enough consecutive windows, and no delay of the level
     /// explains that.
     pub fn handle_reading(
@@ -68,8 +119,11 @@ impl DirectionMonitor {
         window.discharged_wh += power * (now - window.read_at).as_secs_f64() / 3_600.0;
         window.read_at = now;
         let rise_percent = percent - window.start_percent;
-        // The offset makes the difference between two whole points inexact.
-        if rise_percent.abs() < 0.99 * MAX_STEP_PERCENT {
+        if rise_percent.abs() < MIN_WINDOW_PERCENT {
+            return false;
+        }
+        if self.has_unmetered_charging && rise_percent > 0.0 {
+            self.window = Some(new_window);
             return false;
         }
         let rise_wh = rise_percent / 100.0 * nameplate.capacity.0 as f64;

@@ -94,8 +94,11 @@ impl FreezeDetector {
         self.has_power_changed |= has_changed;
         let is_explained = setpoint.0 as f64 / reading.power.0 as f64 > MIN_SHARE;
         let predates_stop = !reading.is_operating
+            && !reading.is_under_local_control
             && !is_idle
-            && previous.is_none_or(|previous| previous.is_operating && is_explained);
+            && previous.is_none_or(|previous| {
+                previous.is_operating && is_explained || previous.is_under_local_control
+            });
         if has_changed || predates_stop || is_idle || is_explained && reading.is_operating {
             self.run = None;
         }

@@ -166,8 +166,12 @@ impl Device {
 
     /// Forgets the learned limits and the latch, after the owner has corrected the device.
     pub fn clear_latch(&mut self) {
-        self.estimator = Estimator::new(&self.nameplate, self.profile);
         self.direction_monitor = DirectionMonitor::default();
+        self.reset_estimator();
+    }
+
+    fn reset_estimator(&mut self) {
+        self.estimator = Estimator::new(&self.nameplate, self.profile);
         // The next write then starts a new envelope.
         self.written.time = Instant::default();
     }
@@ -256,17 +260,7 @@ impl Device {
         }
         self.reading = Some((now, reading));
         self.idle_since = self.is_idle(now).then(|| self.idle_since.unwrap_or(now));
-        // The power of a battery that ignores its setpoint may be a frozen value.
-        if reading.is_operating
-            && !self.is_drained
-            && !self.is_stuck()
-            && (self.direction_monitor).handle_reading(now, &reading, &self.nameplate)
-        {
-            self.restore_limits(LearnedLimits {
-                latch: Some(Cause::LevelMovesAgainstPower),
-                ..LearnedLimits::default()
-            });
-        }
+        self.check_direction(now, &reading);
         self.update_uncontrolled_power(now, &reading);
         if let Some(ramp) = &mut self.ramp {
             ramp.handle_reading(now, metered);
@@ -277,6 +271,27 @@ impl Device {
             self.estimator.get_range(),
             self.estimator.get_noise(),
         );
+    }
+
+    /// Latches the battery off if its level moves against its power, until unmetered charging explains that.
+    fn check_direction(&mut self, now: Instant, reading: &BatteryReading) {
+        let latch = Some(Cause::LevelMovesAgainstPower);
+        if (self.direction_monitor).detect_unmetered_charging(now, reading, &self.nameplate)
+            && self.get_learned_limits().latch == latch
+        {
+            self.reset_estimator();
+        }
+        // The power of a battery that ignores its setpoint may be a frozen value.
+        if reading.is_operating
+            && !self.is_drained
+            && !self.is_stuck()
+            && (self.direction_monitor).handle_reading(now, reading, &self.nameplate)
+        {
+            self.restore_limits(LearnedLimits {
+                latch,
+                ..LearnedLimits::default()
+            });
+        }
     }
 
     /// Returns `reading`, the same with 0 W if its power is unconfirmed, or `None` if it is frozen.

@@ -93,6 +93,20 @@ fn failed_reads_lift_neither_a_limit_nor_a_fault() {
 }
 
 #[test]
+fn local_control_is_reported_only_without_another_fault() {
+    let mut bench = start_bench();
+    for (control, state, expected) in [(0, 3, false), (1, 3, true), (1, 6, false)] {
+        bench.battery.set_point("715.LocRemCtl", control);
+        bench.battery.set_point("701.InvSt", state);
+        let reading = bench.collect_readings(12).pop().unwrap();
+        assert_eq!(
+            reading.is_under_local_control, expected,
+            "{control} {state}"
+        );
+    }
+}
+
+#[test]
 fn limits_are_read_as_often_after_refused_reads() {
     let mut bench = start_bench();
     bench.battery.filter_request = Box::new(|_| Some(Exception::ILLEGAL_ADDRESS));

@@ -197,10 +197,8 @@ fn battery_that_stays_idle_after_a_trip_is_found_before_it_is_assigned_power() {
     }
 }
 
-/// Until the charge reading moves, the readings equal those of a tripped inverter with a stale power register.
 #[test]
-#[should_panic(expected = "the power is offered after")]
-fn known_issue_local_control_at_the_last_power_without_energy_registers() {
+fn local_control_at_the_last_power_is_offered_without_energy_registers() {
     let mut bench = build_ideal_bench();
     bench.set_share(0.5);
     bench.run(10.0);
@@ -208,9 +206,20 @@ fn known_issue_local_control_at_the_last_power_without_energy_registers() {
     bench.alter_reading = |reading| {
         round_charge(reading);
         (reading.is_operating, reading.meter_id) = (false, MeterSource::Integrator.into());
+        reading.is_under_local_control = true;
     };
     let time_s = bench.measure_response(30.0, 0.5, 0.001);
-    assert!(time_s < 10.0, "the power is offered after {time_s} s");
+    assert!(time_s < 3.0, "the power is offered after {time_s} s");
+    assert!(!bench.device.is_power_stale());
+    // The inverter trips, and its power register keeps the value.
+    bench.alter_reading = |reading| {
+        round_charge(reading);
+        (reading.is_operating, reading.meter_id) = (false, MeterSource::Integrator.into());
+        reading.power = Power(500_000);
+    };
+    bench.set_misbehavior(Misbehavior::Trip, true);
+    bench.run(2.0);
+    assert!(bench.device.is_power_stale());
 }
 
 /// The lanes of an offer are bounded by the enrolled ratings.
