@@ -87,6 +87,11 @@ impl Estimate {
             )
     }
 
+    /// Returns how far `energy_wh` is above or below this range.
+    pub fn compute_distance_wh(self, energy_wh: f64) -> f64 {
+        energy_wh - energy_wh.max(self.low).min(self.high)
+    }
+
     pub fn get_exact_wh(self) -> f64 {
         self.likely
     }

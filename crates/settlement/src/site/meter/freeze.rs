@@ -67,7 +67,7 @@ impl FreezeFilter {
         let energy_wh = self.meter.power_w.unwrap_or(0).saturating_mul(elapsed_s) / 3_600;
         let limits = self.meter.limits;
         let change = ChargeChange::new(self.first_charge, charge, self.meter.charge_step, limits);
-        self.is_frozen = self.meter.is_estimating()
+        self.is_frozen = self.meter.is_supplementing()
             && change.is_some_and(|change| change.is_far_below(energy_wh, limits));
     }
 }

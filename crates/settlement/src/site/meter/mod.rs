@@ -7,6 +7,7 @@ mod agreement;
 mod backlog;
 mod charge;
 mod delay;
+mod discrepancy;
 mod estimate;
 #[cfg(test)]
 mod exactness_tests;
@@ -30,6 +31,7 @@ pub(super) use limits::Limits;
 
 use crate::{MaskedCharge, MeterState, OrientationStatus, Registers, Sample};
 use charge::{ChargeChange, compute_earlier_charge};
+use discrepancy::Discrepancy;
 use estimate::Estimate;
 use motion::Motion;
 use nexbridge_types::{BatteryReading, Energy, FleetTime, MeterId, MeterSource};
@@ -101,6 +103,7 @@ pub(super) struct Meter {
     /// The discharge register and the charge register.
     registers: [Register; 2],
     window: Window,
+    discrepancy: Discrepancy,
     limits: Limits,
     id: MeterId,
     orientation: Orientation,
@@ -140,6 +143,7 @@ impl Meter {
         Self {
             registers,
             window: Window::new(&registers, baseline.charge, [0, 0], state),
+            discrepancy: Discrepancy::default(),
             limits,
             id: state.id,
             orientation: Orientation::new(state, limits),
@@ -168,6 +172,14 @@ impl Meter {
         self.limits = Limits { step_wh, ..limits };
         self.orientation.is_power_negated = reading.is_power_negated;
         let motion = self.measure_motion(time, reading.power.0, charge);
+        let previous_total = self.get_total();
+        self.update_total(motion, reading, charge);
+        let increase = self.get_total() - previous_total;
+        let billed_wh = [increase.discharged_wh, increase.charged_wh];
+        self.discrepancy.add_energy(&motion, billed_wh, self.limits);
+    }
+
+    fn update_total(&mut self, motion: Motion, reading: &BatteryReading, charge: MaskedCharge) {
         let limits = self.limits;
         let values = read_registers(reading);
         let [previous_wh, values_wh] = [std::mem::replace(&mut self.last_values, values), values]
@@ -355,14 +367,20 @@ impl Meter {
     }
 
     /// Whether the newest energy is not only a count of the registers.
-    pub fn is_estimating(&self) -> bool {
+    fn is_supplementing(&self) -> bool {
         self.is_replaced
             || self.is_inferred
             || self.window.is_unconfirmed
-            || self.orientation.is_doubtful(self.limits)
             || self.id.source == MeterSource::Integrator
             || self.window.list_overruled().contains(&true)
             || self.registers.iter().any(Register::is_estimating)
+    }
+
+    /// The same, or whether the power readings contradict that count.
+    pub fn is_estimating(&self) -> bool {
+        self.is_supplementing()
+            || self.discrepancy.is_excessive
+            || self.orientation.is_doubtful(self.limits)
     }
 
     /// A meter that starts from the result continues this one.

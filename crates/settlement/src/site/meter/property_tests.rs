@@ -32,6 +32,8 @@ struct Mock {
     /// What earlier processes have billed.
     earlier_total: Registers,
     has_estimated: bool,
+    /// The time of each reading, the errors of the bill after it, and whether it is an estimate.
+    history: Vec<(u64, [f64; 2], bool)>,
 }
 
 impl Mock {
@@ -54,6 +56,7 @@ impl Mock {
             meter: None,
             earlier_total: Registers::default(),
             has_estimated: false,
+            history: Vec::new(),
         }
     }
 
@@ -98,7 +101,9 @@ impl Mock {
         let meter = (self.meter)
             .get_or_insert_with(|| FreezeFilter::new(build_sample(time, &reading, charge), limits));
         meter.handle_reading(time, &reading, charge, limits);
-        self.has_estimated |= meter.get_meter().is_estimating();
+        let is_estimating = meter.get_meter().is_estimating();
+        self.has_estimated |= is_estimating;
+        (self.history).push((self.time_s, self.compute_errors_wh(), is_estimating));
     }
 
     /// `power_share` is the share of the rating, and positive for discharge.
@@ -119,12 +124,32 @@ impl Mock {
         (0..downtime_s).for_each(|_| self.advance_battery(power_share));
     }
 
+    fn compute_errors_wh(&self) -> [f64; 2] {
+        let total = self.earlier_total + self.meter.as_ref().unwrap().get_meter().get_total();
+        [
+            total.discharged_wh as f64 - self.true_wh[0],
+            total.charged_wh as f64 - self.true_wh[1],
+        ]
+    }
+
     /// Returns the larger error of the two directions.
     fn compute_error_wh(&self) -> f64 {
-        let total = self.earlier_total + self.meter.as_ref().unwrap().get_meter().get_total();
-        (total.discharged_wh as f64 - self.true_wh[0])
-            .abs()
-            .max((total.charged_wh as f64 - self.true_wh[1]).abs())
+        let [discharged_wh, charged_wh] = self.compute_errors_wh();
+        discharged_wh.abs().max(charged_wh.abs())
+    }
+
+    /// Returns the largest error of an interval with all its readings that is not marked as an estimate.
+    fn compute_unmarked_error_wh(&self, interval_s: usize) -> f64 {
+        let mut error_wh = 0.0_f64;
+        for readings in self.history.windows(interval_s + 1).step_by(interval_s) {
+            let (start, end) = (readings[0], readings[interval_s]);
+            if end.0 - start.0 == interval_s as u64 && !readings.iter().any(|reading| reading.2) {
+                error_wh = (0..2).fold(error_wh, |wh, index| {
+                    wh.max((end.1[index] - start.1[index]).abs())
+                });
+            }
+        }
+        error_wh
     }
 
     #[track_caller]
@@ -410,34 +435,39 @@ fn inject_fault(mock: &mut Mock, rng: &mut ChaCha8Rng, power_share: f64) -> f64 
     }
 }
 
+/// Returns the mock after the faults of `seed`, and the error that they may cause.
+fn run_random_faults(seed: u64) -> (Mock, f64) {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut mock = Mock {
+        power_gain: rng.random_range(0.98..1.02),
+        refresh_period_s: *[1, 1, 5, 30].choose(rng).unwrap(),
+        step_wh: *[1, 1, 100, 1_000].choose(rng).unwrap(),
+        modulus_wh: *[100_000_000, 1 << 32].choose(rng).unwrap(),
+        level_step_percent: *[0.01, 0.1, 1.0].choose(rng).unwrap(),
+        is_reversed: rng.random_bool(0.2),
+        serial_number: ["", "first"].choose(rng).unwrap().to_string(),
+        ..Mock::new()
+    };
+    let mut max_error_wh = 2.0 * mock.step_wh as f64;
+    if rng.random_bool(0.3) {
+        mock.counters_wh = [(); 2].map(|()| mock.modulus_wh as f64 - rng.random_range(4e4..1e5));
+    }
+    mock.run_for(60, 1.0);
+    for _ in 0..rng.random_range(1..6) {
+        let power_share = rng.random_range(-1.0..1.0) * f64::from(rng.random_bool(0.8));
+        mock.run_for(rng.random_range(1..60), power_share);
+        max_error_wh += inject_fault(&mut mock, rng, power_share);
+        mock.run_for(rng.random_range(61..120), power_share);
+    }
+    mock.run_for(70, 0.0);
+    (mock, max_error_wh)
+}
+
 /// Returns a message for each of `seeds` whose error exceeds what its faults may cause.
 fn list_failures(seeds: impl IntoIterator<Item = u64>) -> Vec<String> {
     let mut failures = Vec::new();
     for seed in seeds {
-        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut mock = Mock {
-            power_gain: rng.random_range(0.98..1.02),
-            refresh_period_s: *[1, 1, 5, 30].choose(rng).unwrap(),
-            step_wh: *[1, 1, 100, 1_000].choose(rng).unwrap(),
-            modulus_wh: *[100_000_000, 1 << 32].choose(rng).unwrap(),
-            level_step_percent: *[0.01, 0.1, 1.0].choose(rng).unwrap(),
-            is_reversed: rng.random_bool(0.2),
-            serial_number: ["", "first"].choose(rng).unwrap().to_string(),
-            ..Mock::new()
-        };
-        let mut max_error_wh = 2.0 * mock.step_wh as f64;
-        if rng.random_bool(0.3) {
-            mock.counters_wh =
-                [(); 2].map(|()| mock.modulus_wh as f64 - rng.random_range(4e4..1e5));
-        }
-        mock.run_for(60, 1.0);
-        for _ in 0..rng.random_range(1..6) {
-            let power_share = rng.random_range(-1.0..1.0) * f64::from(rng.random_bool(0.8));
-            mock.run_for(rng.random_range(1..60), power_share);
-            max_error_wh += inject_fault(&mut mock, rng, power_share);
-            mock.run_for(rng.random_range(61..120), power_share);
-        }
-        mock.run_for(70, 0.0);
+        let (mock, max_error_wh) = run_random_faults(seed);
         let error_wh = mock.compute_error_wh();
         if error_wh > max_error_wh {
             failures.push(format!(
@@ -452,6 +482,71 @@ fn list_failures(seeds: impl IntoIterator<Item = u64>) -> Vec<String> {
 fn random_faults_keep_the_bill_near_the_true_energy() {
     let failures = list_failures(0..2_000);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// The bound is twice the margin for a late power, plus the accuracy of the power readings.
+#[test]
+fn random_faults_mark_every_interval_with_a_large_error() {
+    for seed in 2_000..4_000 {
+        let (mock, _) = run_random_faults(seed);
+        let error_wh = mock.compute_unmarked_error_wh(120);
+        let max_error_wh = 2.0 * (15.0 * SECOND_WH + mock.step_wh as f64) + 15.0 * SECOND_WH;
+        assert!(
+            error_wh <= max_error_wh,
+            "seed {seed}: error_wh = {error_wh}"
+        );
+    }
+}
+
+/// A known issue: an exact register gives the same readings if the power and the capacity are 8% off.
+#[test]
+#[should_panic(expected = "error_wh = ")]
+fn register_whose_rate_is_within_the_accuracy_of_the_power_is_billed_by_power() {
+    let mut mock = Mock {
+        gains: [1.08, 1.0],
+        ..Mock::new()
+    };
+    mock.run_for(4_000, 0.5);
+    mock.assert_error_below(0.03 * mock.true_wh[0]);
+}
+
+fn run_small_power_without_counts() -> Mock {
+    let mut mock = Mock {
+        gains: [0.0, 1.0],
+        ..Mock::new()
+    };
+    mock.run_for(4_000, 0.02);
+    mock
+}
+
+/// A known issue: an idle battery with an offset of its power and self-discharge gives the same readings.
+#[test]
+#[should_panic(expected = "error_wh = 40000")]
+fn stall_within_the_offset_of_the_power_is_billed() {
+    let mut mock = run_small_power_without_counts();
+    mock.assert_error_below(0.03 * mock.true_wh[0]);
+}
+
+#[test]
+fn stall_within_the_offset_of_the_power_is_billed_after_a_larger_power() {
+    let mut mock = run_small_power_without_counts();
+    mock.run_for(100, 0.5);
+    mock.assert_error_below(0.03 * mock.true_wh[0]);
+}
+
+#[test]
+fn reversed_meter_with_narrow_registers_is_exact_across_an_outage() {
+    for duration_s in 60..200 {
+        let mut mock = Mock {
+            modulus_wh: 1 << 16,
+            is_reversed: true,
+            ..Mock::new()
+        };
+        mock.run_for(duration_s, 1.0);
+        mock.restart_site(45, -1.1);
+        mock.run_for(30, -1.1);
+        mock.assert_error_below(1.0);
+    }
 }
 
 /// A known issue: about 1 in 400 seeds exceeds the bound. These do so by over half.
