@@ -28,6 +28,7 @@ fn start_other_batteries(fleet: &TestFleet, offset: Power) -> (BatteryServer, So
 fn build_device(address: SocketAddr, name: &str) -> DeviceAddress {
     DeviceAddress {
         address,
+        host: None,
         unit_id: 1,
         description: DeviceDescription::load(name).unwrap(),
     }

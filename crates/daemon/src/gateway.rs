@@ -68,9 +68,10 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let tls_paths = arguments.tls_certificate.zip(arguments.tls_key);
-    let build_meter = |address| -> Result<_> {
+    let build_meter = |address: &str| -> Result<_> {
         Ok(DeviceAddress {
             address: resolve_address("--grid-meter", address)?,
+            host: Some(address.to_owned()),
             unit_id: arguments.grid_meter_unit,
             description: DeviceDescription::load(&arguments.grid_meter_device)?
                 .with_power_sign(arguments.grid_meter_sign),

@@ -83,6 +83,8 @@ pub struct BatteryReading {
     /// The magnitudes that the device reports as its current limits, if it reports any.
     pub max_charge: Option<Power>,
     pub max_discharge: Option<Power>,
+    /// The capacity that the device reports, which falls as it ages.
+    pub capacity: Option<Energy>,
     /// The least time between two writes: the device's minimum or its response time, whichever is longer.
     pub write_interval: Duration,
 }
@@ -103,6 +105,7 @@ impl Default for BatteryReading {
             meter_id: MeterId::default(),
             max_charge: None,
             max_discharge: None,
+            capacity: None,
             write_interval: Duration::ZERO,
         }
     }

@@ -89,6 +89,7 @@ fn measure_driver(device_file: &str) -> Result<()> {
     let offset = ChargeOffset::from_secret(&SecretKey::from_bytes([0; 32]));
     let battery = DeviceAddress {
         address: device.address,
+        host: None,
         unit_id: device.unit_id,
         description: DeviceDescription::load(device_file)?,
     };

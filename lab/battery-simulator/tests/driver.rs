@@ -47,6 +47,7 @@ fn start_server(sites: &[Site], address: SocketAddr) -> BatteryServer {
 fn build_options(address: SocketAddr, unit_id: u8) -> DriverOptions {
     let battery = DeviceAddress {
         address,
+        host: None,
         unit_id,
         description: DeviceDescription::load(DEFAULT_BATTERY_DEVICE).unwrap(),
     };

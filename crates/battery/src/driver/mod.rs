@@ -10,6 +10,7 @@ mod meter_reader;
 mod overflow;
 mod range_limit;
 mod refusal;
+mod resolver;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -47,6 +48,8 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub struct DeviceAddress {
     pub address: SocketAddr,
+    /// The `HOST:PORT` of `address`, which is resolved again after each failed connection.
+    pub host: Option<String>,
     pub unit_id: u8,
     pub description: DeviceDescription,
 }
@@ -264,6 +267,7 @@ impl BatteryDriver {
             is_under_local_control,
             max_charge: self.status.ratings.max_charge,
             max_discharge: self.status.ratings.max_discharge,
+            capacity: self.status.ratings.capacity,
             write_interval: self
                 .write_latency
                 .unwrap_or(poll_duration)

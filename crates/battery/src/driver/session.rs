@@ -3,6 +3,7 @@
 use super::DeviceAddress;
 use super::control::{Control, is_timer_write};
 use super::link::{BatchResult, Link, Pipelining};
+use super::resolver::Resolver;
 use crate::measurement::{list_constraint_points, list_points};
 use crate::modbus::{Request, Response};
 use crate::register_map::{RegisterMap, RetainedValues, Schedule};
@@ -62,6 +63,7 @@ enum Stage {
 
 pub(super) struct Session {
     pub address: DeviceAddress,
+    resolver: Resolver,
     connection: Option<(Link, Stage)>,
     pipelining: Pipelining,
     /// The limits and faults of earlier connections.
@@ -94,6 +96,7 @@ impl Session {
     pub fn new(address: DeviceAddress) -> Self {
         Self {
             address,
+            resolver: Resolver::default(),
             connection: None,
             pipelining: Pipelining::Untested,
             retained: RetainedValues::default(),
@@ -182,6 +185,7 @@ impl Session {
         registration: &(Registry, Token),
     ) -> std::io::Result<()> {
         if self.connection.is_none() && now >= self.reconnect_at {
+            self.address.address = self.resolver.choose_address(self.address.address);
             let link = Link::open(self.address.address, self.address.unit_id, self.pipelining)?;
             let points = list_points(&self.address.description);
             let stage = if points.iter().any(|(point, _)| point.model.is_some()) {
@@ -344,6 +348,9 @@ impl Session {
             if let Stage::Running(device) = stage {
                 self.retained = device.map.retained;
             }
+        }
+        if let Some(host) = &self.address.host {
+            self.resolver.start_lookup(host);
         }
         self.failure = Some(error);
         self.reconnect_at = now + self.reconnect_delay;

@@ -47,13 +47,15 @@ impl DeviceArguments {
         );
         let battery = DeviceAddress {
             address: resolve_address("--battery", &self.battery)?,
+            host: Some(self.battery.clone()),
             unit_id: self.battery_unit,
             description: (description.with_setpoint_sign(self.battery_sign))
                 .with_power_sign(self.meter_sign),
         };
-        let build_meter = |address| -> Result<_> {
+        let build_meter = |address: &str| -> Result<_> {
             Ok(DeviceAddress {
                 address: resolve_address("--meter", address)?,
+                host: Some(address.to_owned()),
                 unit_id: self.meter_unit,
                 description: DeviceDescription::load(&self.meter_device)?
                     .with_power_sign(self.meter_sign),

@@ -145,7 +145,7 @@ fn wait_until_drained(site: &Site) -> Result<()> {
         }
         ensure!(
             handed_over_at.elapsed() < IDLE_TIMEOUT,
-            "the site has handed over its share, but no reading shows that the battery is idle; battery: {}",
+            "the site has handed over its share, but no reading shows that the battery is idle and stays so; battery: {}",
             [
                 vec![describe_battery(&status)],
                 status.battery.describe_causes()

@@ -287,3 +287,15 @@ fn level_that_falls_during_a_charge_latches_despite_unmetered_charging() {
     count_latched_seconds(&mut bench, 140, 0.0, -0.05);
     assert!(count_latched_seconds(&mut bench, 140, -RATING_W / 2.0, 0.0) > 0);
 }
+
+/// A correct battery whose level is late by half a cycle gives the same readings.
+#[test]
+#[should_panic(expected = "the battery is not latched")]
+fn known_issue_two_wrong_signs_under_an_alternating_command() {
+    let mut bench = Bench::new(0.9, |level| 100.0 - level);
+    for second in 0..1_200 {
+        bench.run_second(RATING_W * [0.9, -1.0][second / 60 % 2]);
+    }
+    let latch = bench.device.get_learned_limits().latch;
+    assert!(latch.is_some(), "the battery is not latched");
+}

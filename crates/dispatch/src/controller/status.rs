@@ -78,8 +78,10 @@ impl Controller {
             compute_hidden_distance(level, capacity_wh, &lease.totals)
         });
         let period = SustainedPeriod::from_epoch_sequence(epoch_sequence);
-        let duration_s =
-            period.get_duration().as_secs_f64() * (1.0 + ENERGY_RESERVE) + TAPER_TIME_S;
+        // An aged battery moves its level as far as the enrolled one would in this longer time.
+        let duration_s = (period.get_duration().as_secs_f64() * (1.0 + ENERGY_RESERVE)
+            + TAPER_TIME_S)
+            / self.device.compute_capacity_share(now);
         let (sign, duration_s) = if period.is_discharge() {
             (1.0, duration_s / ONE_WAY_EFFICIENCY)
         } else {
@@ -131,7 +133,7 @@ mod tests {
     use std::time::Duration;
 
     /// Returns the lane of a site that joins 1,000 others at 50%.
-    fn compute_sustainable_lane(level_percent: f64) -> i32 {
+    fn compute_sustainable_lane(level_percent: f64, capacity: Option<Energy>) -> i32 {
         let (now, unit) = (Instant(0), LaneUnit { exponent: 0 });
         let timing = LeaseTiming::new(Duration::from_secs(1), Duration::ZERO);
         let mut controller = Controller::new(Nameplate {
@@ -141,6 +143,7 @@ mod tests {
         });
         let reading = BatteryReading {
             charge: OffsetCharge::from_percent(level_percent),
+            capacity,
             ..BatteryReading::default()
         };
         controller.handle_reading(now, Some(reading));
@@ -174,8 +177,22 @@ mod tests {
 
     #[test]
     fn sustainable_power_shows_at_most_five_points_of_distance() {
-        let [far, nearer, balanced] = [20.0, 40.0, 50.0].map(compute_sustainable_lane);
+        let [far, nearer, balanced] =
+            [20.0, 40.0, 50.0].map(|percent| compute_sustainable_lane(percent, None));
         assert_eq!(far, nearer);
         assert!(nearer < balanced);
+    }
+
+    #[test]
+    fn sustainable_power_follows_only_a_lower_reported_capacity() {
+        let enrolled = f64::from(compute_sustainable_lane(50.0, None));
+        for (capacity_wh, expected) in [(1_600_000, 0.8), (3_000_000, 1.0), (0, 1.0)] {
+            let lane = compute_sustainable_lane(50.0, Some(Energy(capacity_wh)));
+            let share = f64::from(lane) / enrolled;
+            assert!(
+                (share - expected).abs() < 0.001,
+                "{share} at {capacity_wh} Wh"
+            );
+        }
     }
 }

@@ -259,7 +259,8 @@ impl Device {
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
         }
         self.reading = Some((now, reading));
-        self.idle_since = self.is_idle(now).then(|| self.idle_since.unwrap_or(now));
+        self.idle_since = (self.is_idle(now) && !reading.is_under_local_control)
+            .then(|| self.idle_since.unwrap_or(now));
         self.check_direction(now, &reading);
         self.update_uncontrolled_power(now, &reading);
         if let Some(ramp) = &mut self.ramp {
@@ -494,6 +495,17 @@ impl Device {
     pub(crate) fn get_fresh_reading(&self, now: Instant) -> Option<BatteryReading> {
         let (time, reading) = self.reading?;
         (now - time <= READING_TIMEOUT && !self.is_silent).then_some(reading)
+    }
+
+    /// Returns the share of the enrolled capacity that the device reports, which is at most 1.
+    pub(crate) fn compute_capacity_share(&self, now: Instant) -> f64 {
+        (self
+            .get_fresh_reading(now)
+            .and_then(|reading| reading.capacity))
+        .filter(|capacity| (1..self.nameplate.capacity.0).contains(&capacity.0))
+        .map_or(1.0, |capacity| {
+            capacity.0 as f64 / self.nameplate.capacity.0 as f64
+        })
     }
 
     /// Returns the estimate of the offset level while the battery answers and operates.

@@ -32,7 +32,8 @@ impl Device {
             && (self.get_fresh_reading(now)).is_some_and(|reading| self.is_idle_reading(&reading))
     }
 
-    /// The same for every reading of the last `IDLE_CONFIRMATION_TIME`. A power that only passes through 0 W is not idle.
+    /// The same for every reading of the last `IDLE_CONFIRMATION_TIME`. A power that only passes through 0 W is not idle,
+    /// and neither is a battery that another controller may start at any time.
     pub fn has_stayed_idle(&self, now: Instant) -> bool {
         self.is_idle(now)
             && (self.idle_since).is_some_and(|time| now - time >= IDLE_CONFIRMATION_TIME)

@@ -95,6 +95,7 @@ impl MockDevice {
     pub fn build_address(&self, description: DeviceDescription) -> DeviceAddress {
         DeviceAddress {
             address: self.listener.local_addr().unwrap(),
+            host: None,
             unit_id: 1,
             description,
         }

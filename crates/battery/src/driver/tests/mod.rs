@@ -313,3 +313,16 @@ fn grid_meter_needs_no_energy_registers() {
     }
     assert_eq!(reader.join().unwrap().unwrap(), Power(500));
 }
+
+#[test]
+fn host_is_resolved_again_after_a_failed_connection() {
+    let mut bench = start_bench();
+    let mut moved = bench::MockDevice::new();
+    let address = moved.build_address(DeviceDescription::default()).address;
+    bench.driver.battery.address.host = Some(address.to_string());
+    assert!(!bench.collect_readings(2).is_empty());
+    // The listener at the old address stays open, but does not answer.
+    std::mem::swap(&mut bench.battery, &mut moved);
+    moved.connection = None;
+    assert!((0..20).any(|_| !bench.collect_readings(1).is_empty()));
+}

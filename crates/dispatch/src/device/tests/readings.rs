@@ -253,17 +253,33 @@ fn site_that_starts_drained_becomes_idle_despite_meter_noise_and_offset() {
 }
 
 #[test]
-#[should_panic(expected = "the battery is back in service after")]
-fn known_issue_stuck_battery_with_a_deadband_returns_late() {
-    let mut bench = build_ideal_bench();
-    bench.alter_write = |_| Power::ZERO;
-    bench.set_share(0.5);
-    bench.run(30.0);
-    assert!(bench.device.is_stuck());
-    bench.alter_write = |power| Power(power.0 * i64::from(power.0.abs() >= 5_000));
-    let time_s = bench.measure_response(120.0, 0.5, 0.005);
-    assert!(
-        time_s < 30.0,
-        "the battery is back in service after {time_s} s"
-    );
+fn stuck_battery_with_a_deadband_returns_within_half_a_minute() {
+    for stuck_time_s in (10..70).step_by(4) {
+        let mut bench = build_ideal_bench();
+        bench.alter_write = |_| Power::ZERO;
+        bench.set_share(0.5);
+        bench.run(stuck_time_s.into());
+        assert!(bench.device.is_stuck());
+        bench.alter_write = |power| Power(power.0 * i64::from(power.0.abs() >= 5_000));
+        let time_s = bench.measure_response(120.0, 0.5, 0.005);
+        assert!(
+            time_s < 30.0,
+            "the battery is back in service after {time_s} s, at stuck_time_s = {stuck_time_s}"
+        );
+    }
+}
+
+#[test]
+fn battery_under_local_control_has_not_stayed_idle() {
+    let mut device = Device::new(build_parameters(Inverter::IDEAL, 1).nameplate);
+    for time_s in 10..25 {
+        let now = Instant(time_s * 1_000_000);
+        let reading = BatteryReading {
+            is_operating: false,
+            is_under_local_control: time_s < 20,
+            ..BatteryReading::default()
+        };
+        device.handle_reading(now, Some(reading));
+        assert_eq!(device.has_stayed_idle(now), time_s == 24, "at {time_s} s");
+    }
 }
