@@ -10,7 +10,7 @@ const PROBE_MARGIN_COUNT: f64 = 2.0;
 /// A stuck battery is probed with this share of the rating in one of this many turns, because it may only
 /// have a deadband, of up to the last share. No site covers for a pulse that a returning battery follows.
 const PULSE_SHARE: f64 = 0.03;
-const PULSE_TURN_COUNT: u128 = 16;
+const PULSE_TURN_COUNT: u128 = 14;
 pub(super) const MAX_DEADBAND_SHARE: f64 = 0.02;
 /// A limit within that deadband gets the same pulse in one of this many turns. It has no effect while the limit lasts.
 const LIMIT_PULSE_TURN_COUNT: u128 = 4;
