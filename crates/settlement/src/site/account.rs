@@ -187,15 +187,23 @@ impl Account {
 
     pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading) {
         let charge = self.charge_mask.mask_charge(reading.charge);
-        let (limits, schedule) = (self.limits, self.schedule);
-        let recorder = self.start_recorder(build_sample(time, reading, charge));
-        let open = recorder.get_readings()[recorder.get_readings().len() - 1];
+        let (limits, sample) = (self.limits, build_sample(time, reading, charge));
+        self.start_recorder(sample);
+        let is_late = self.has_closed_outage_start();
+        let recorder = self.start_recorder(sample);
         recorder.handle_reading(time, reading, charge, limits);
-        // The intervals of a long outage are closed without their energy.
-        if open.end.time.0 + MAX_READING_GAP_MS < schedule.get_start_time(open.interval).0 {
-            recorder.mark_as_estimated(open.interval);
+        if is_late {
+            recorder.mark_as_estimated(recorder.get_open_interval());
         }
         self.is_meter_current = true;
+    }
+
+    /// Whether the interval in which the battery stopped answering was closed without the outage's energy.
+    pub fn has_closed_outage_start(&self) -> bool {
+        let open = (self.recorder.as_ref()).and_then(|recorder| recorder.get_readings().last());
+        open.is_some_and(|open| {
+            open.end.time.0 + MAX_READING_GAP_MS < self.schedule.get_start_time(open.interval).0
+        })
     }
 
     /// Returns the recorder, which starts from `sample` if there is none.

@@ -546,7 +546,8 @@ impl SiteSettlement {
         {
             account.is_meter_current = false;
         }
-        let timeout = if account.has_read_meter() {
+        // No wait can give the energy its price once the interval of an outage's start is closed.
+        let timeout = if account.has_read_meter() && !account.has_closed_outage_start() {
             FIRST_READING_TIMEOUT
         } else {
             NEW_METER_TIMEOUT

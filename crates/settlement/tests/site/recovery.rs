@@ -234,6 +234,22 @@ fn energy_of_a_long_battery_outage_is_marked() {
     assert_eq!(list_estimated_intervals(&run_battery_outage(75.0)), [7]);
 }
 
+#[test]
+fn restart_in_a_long_battery_outage_does_not_stop_saving() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(22.0);
+    fleet.sites[1].is_battery_silent = true;
+    fleet.run_until(75.0);
+    fleet.start_site(1);
+    fleet.run_until(125.0);
+    let interval_count = fleet.sites[1].list_billed_wh().len();
+    assert!(interval_count >= 11, "interval_count = {interval_count}");
+    fleet.sites[1].is_battery_silent = false;
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    assert_eq!(list_estimated_intervals(&fleet), [12]);
+}
+
 /// The interval is saved in time, before its energy can be known.
 #[test]
 #[should_panic(expected = "left: 200")]
