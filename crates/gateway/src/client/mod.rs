@@ -5,6 +5,8 @@ mod hold;
 mod issuer;
 mod operator;
 mod receipt;
+#[cfg(test)]
+mod request_tests;
 mod settlement;
 #[cfg(test)]
 mod tests;
@@ -29,6 +31,8 @@ use tokio::runtime::Runtime;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MANIFEST_UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
 const EXPORT_TIMEOUT: Duration = Duration::from_secs(3_600);
+/// For the response head of an export, and for each chunk of its body.
+const EXPORT_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Default)]
 pub struct ClientOptions {
@@ -129,7 +133,7 @@ async fn fetch_response(request: RequestBuilder) -> Result<reqwest::Response, Cl
 }
 
 fn parse_base_url(text: &str, has_access_token: bool) -> Result<Url, ClientError> {
-    let url = (Url::parse(text).ok())
+    let mut url = (Url::parse(text).ok())
         .filter(|url| matches!(url.scheme(), "http" | "https"))
         .ok_or_else(|| {
             ClientError::InvalidOptions(format!(
@@ -141,6 +145,8 @@ fn parse_base_url(text: &str, has_access_token: bool) -> Result<Url, ClientError
             "gateway URL `{text}` would send the access token unencrypted; use https"
         )));
     }
+    // `Url::join` replaces a last segment that has no trailing slash.
+    url.set_path(&format!("{}/", url.path().trim_end_matches('/')));
     Ok(url)
 }
 
@@ -154,6 +160,7 @@ pub(crate) fn is_loopback_host(host: &str) -> bool {
 pub struct GatewayClient {
     runtime: Arc<Runtime>,
     endpoints: Arc<[Endpoint]>,
+    export_idle_timeout: Duration,
 }
 
 impl GatewayClient {
@@ -196,6 +203,7 @@ impl GatewayClient {
         Ok(Self {
             runtime: Arc::new(runtime),
             endpoints,
+            export_idle_timeout: EXPORT_IDLE_TIMEOUT,
         })
     }
 
@@ -270,7 +278,7 @@ impl GatewayClient {
             .block_on(self.endpoints[gateway_index].fetch_json(&path))
     }
 
-    /// Writes the rows of `table` whose times are in `range_ms` as CSV.
+    /// Writes the rows of `table` whose times are in `range_ms` as CSV. A failure leaves no partial line.
     pub fn export_history(
         &self,
         gateway_index: usize,
@@ -282,12 +290,26 @@ impl GatewayClient {
         let path = format!("v1/history.csv?table={table}&from_ms={start}&to_ms={end}");
         let request = self.endpoints[gateway_index].build_request(Method::GET, &path);
         self.runtime.block_on(async {
-            let mut response = fetch_response(request.timeout(EXPORT_TIMEOUT)).await?;
-            while let Some(chunk) = response.chunk().await.map_err(ClientError::from)? {
-                output.write_all(&chunk)?;
+            let response = fetch_response(request.timeout(EXPORT_TIMEOUT));
+            let mut response = self.limit_idle_time(response).await??;
+            let mut pending = Vec::new();
+            while let Some(chunk) =
+                (self.limit_idle_time(response.chunk()).await?).map_err(ClientError::from)?
+            {
+                pending.extend_from_slice(&chunk);
+                if let Some(index) = pending.iter().rposition(|byte| *byte == b'\n') {
+                    output.write_all(pending.drain(..=index).as_slice())?;
+                }
             }
+            output.write_all(&pending)?;
             Ok(output.flush()?)
         })
+    }
+
+    async fn limit_idle_time<T>(&self, read: impl Future<Output = T>) -> Result<T, ClientError> {
+        let timeout = self.export_idle_timeout;
+        (tokio::time::timeout(timeout, read).await)
+            .map_err(|_| ClientError::Transport(format!("no data for {timeout:?}")))
     }
 
     /// Submits an encoded manifest update and returns the newest revision that the gateway has stored.
