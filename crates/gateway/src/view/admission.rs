@@ -215,6 +215,12 @@ impl Admission {
         Ok(())
     }
 
+    /// Whether `setpoint` is the newest command, and would pass if its request had preceded the mesh's copy.
+    pub fn is_fresh_copy(&self, setpoint: &Setpoint, now: Instant, time: FleetTime) -> bool {
+        let is_newest = !self.stop.is_stopped && setpoint.sequence == self.get_highest_sequence();
+        (self.check_freshness(setpoint.sequence, is_newest, setpoint.issued_at, now, time)).is_ok()
+    }
+
     /// Checks an order whose signature is valid. Neither the setpoints' sequence nor their rate can
     /// keep a stop out. A release must follow every setpoint, so that it revives none.
     pub fn admit_stop_order(

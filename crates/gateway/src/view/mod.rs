@@ -303,8 +303,11 @@ impl FleetView {
         let setpoint = signed.value.clone();
         self.synchronize_node(now, node, wall_time);
         // The mesh often delivers another gateway's copy before the operator's own request arrives.
-        if (self.setpoint.as_ref()).is_none_or(|(newest, end)| *newest != setpoint || now >= *end) {
-            let (rating, time) = (self.parameters.total_rating, self.get_fleet_time(now));
+        let (rating, time) = (self.parameters.total_rating, self.get_fleet_time(now));
+        let is_copy = (self.setpoint.as_ref()).is_some_and(|(newest, end)| {
+            *newest == setpoint && (now < *end || self.admission.is_fresh_copy(newest, now, time))
+        });
+        if !is_copy {
             (self.admission).admit_setpoint(&setpoint, rating, now, time)?;
             node.submit_setpoint_at(now, Some(time), signed)
                 .map_err(|error| {

@@ -290,3 +290,36 @@ fn gateway_without_the_fleet_time_accepts_a_stop_but_no_release() {
         assert_eq!(outcome.err().map(|refusal| refusal.code), expected_code);
     }
 }
+
+#[test]
+fn copy_of_a_setpoint_that_has_just_expired_is_acknowledged_like_the_first() {
+    let manifest = build_manifest(1)
+        .build_node_manifest(NodeId::from_gateway_index(0))
+        .unwrap();
+    let get_time = |time_ms: u64| (Instant(time_ms * 1000), FleetTime(100_000 + time_ms));
+    let mut view = FleetView::new(Instant(0), get_time(0).1, &manifest, None, Vec::new());
+    let rng = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0);
+    let mut node = Node::new(Instant(0), manifest, &OPERATOR_SECRET, rng).unwrap();
+    let setpoint = Setpoint {
+        lifetime_ms: 5,
+        ..build_setpoint(7, 105_000)
+    };
+    let mut submit_copy = |view: &mut FleetView, time_ms| {
+        let ((now, time), signed) = (
+            get_time(time_ms),
+            Signed::new(setpoint.clone(), &OPERATOR_SECRET),
+        );
+        (view.submit_setpoint(now, &mut node, time, signed))
+            .map(|acknowledgement| acknowledgement.expires_in_ms)
+            .map_err(|refusal| refusal.code)
+    };
+    assert!(submit_copy(&mut view, 5_000).is_ok());
+    assert_eq!(submit_copy(&mut view, 5_020), Ok(0));
+    view.admission.stop.is_stopped = true;
+    assert_eq!(submit_copy(&mut view, 5_030), Err(RefusalCode::Stopped));
+    view.admission.stop.is_stopped = false;
+    assert_eq!(
+        submit_copy(&mut view, 7_001),
+        Err(RefusalCode::StaleSequence)
+    );
+}
