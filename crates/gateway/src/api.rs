@@ -14,12 +14,15 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SetpointRequest {
+    /// The ID of the fleet, in hexadecimal.
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
     pub fleet_id: [u8; 16],
     /// The fleet time in microseconds. Must exceed the sequence of every earlier setpoint.
     pub sequence: u64,
+    /// The fleet's total power. Positive is discharge.
     pub power_w: i64,
+    /// The fleet time of signing.
     pub issued_at_ms: u64,
     /// Validity from `issued_at_ms`, at most 30,000.
     pub lifetime_ms: u32,
@@ -29,9 +32,11 @@ pub struct SetpointRequest {
     /// Whether the operator has chosen a subset of the manifest's gateways. It is not signed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub overrides_gateways: bool,
+    /// The signer's Ed25519 public key, in hexadecimal.
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
     pub operator_key: [u8; 32],
+    /// The Ed25519 signature, in hexadecimal.
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
     pub signature: [u8; 64],
@@ -74,6 +79,7 @@ impl From<SetpointRequest> for Signed<Setpoint> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StopRequest {
+    /// The ID of the fleet, in hexadecimal.
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
     pub fleet_id: [u8; 16],
@@ -82,13 +88,16 @@ pub struct StopRequest {
     pub sequence: u64,
     /// False for a release.
     pub is_stopped: bool,
+    /// The fleet time of signing.
     pub issued_at_ms: u64,
     /// Makes a gateway without the fleet time accept a stop whatever its own clock.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub confirmation: Option<ConfirmationRequest>,
+    /// The signer's Ed25519 public key, in hexadecimal.
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
     pub operator_key: [u8; 32],
+    /// The Ed25519 signature, in hexadecimal.
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
     pub signature: [u8; 64],
@@ -102,6 +111,7 @@ pub struct ConfirmationRequest {
     pub gateway_time_ms: u64,
     /// Whether `issued_at_ms` is the time of a gateway that holds the command.
     pub uses_majority_time: bool,
+    /// By the stop's `operator_key`, in hexadecimal.
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
     pub signature: [u8; 64],
@@ -154,8 +164,11 @@ impl From<StopRequest> for Signed<StopOrder> {
 /// The gateway has forwarded the command, or had already received it from the mesh.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Acknowledgement {
+    /// The gateway's name, such as `g0`.
     pub gateway: String,
+    /// That of the request.
     pub sequence: u64,
+    /// The gateway's fleet time.
     pub fleet_time_ms: u64,
     /// 0 for a stop or a release, which does not expire.
     pub expires_in_ms: u64,
@@ -202,19 +215,26 @@ pub enum RefusalCode {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
 pub struct Refusal {
+    /// The cause, for programs.
     pub code: RefusalCode,
+    /// The cause, as text for the operator.
     pub message: String,
+    /// The highest sequence of a command, or of a price list for a price request.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub highest_sequence: Option<u64>,
+    /// The time against which the gateway checks `issued_at_ms`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fleet_time_ms: Option<u64>,
-    /// This and the following fields are those of the status.
+    /// That of the status.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub holds_command: Option<bool>,
+    /// That of the status.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub highest_sequence_time_ms: Option<u64>,
+    /// That of the status.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub manifest_revision: Option<u64>,
+    /// That of the status.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gateway_mask: Option<u16>,
     /// The operator key, in hexadecimal, of the stop in force, or else of the command with `highest_sequence`.
@@ -268,15 +288,20 @@ pub enum BalancingState {
 /// The unexpired setpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ActiveSetpoint {
+    /// That of its request.
     pub sequence: u64,
+    /// The remaining lifetime.
     pub expires_in_ms: u64,
+    /// The gateways of its `gateway_mask`, such as `g0`.
     pub gateways: Vec<String>,
 }
 
 /// The stop that is in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ActiveStop {
+    /// That of its request.
     pub sequence: u64,
+    /// The fleet time of signing.
     pub issued_at_ms: u64,
     /// Hexadecimal.
     pub operator_key: String,
@@ -286,15 +311,21 @@ pub struct ActiveStop {
 /// three significant digits. Each figure is null unless a recent round has summed it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SustainablePower {
+    /// The discharge power that lasts 15 minutes.
     pub discharge_15_min_w: Option<i64>,
+    /// The charge power that lasts 15 minutes.
     pub charge_15_min_w: Option<i64>,
+    /// The discharge power that lasts 60 minutes.
     pub discharge_60_min_w: Option<i64>,
+    /// The charge power that lasts 60 minutes.
     pub charge_60_min_w: Option<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VersionCount {
+    /// A version of the software.
     pub version: String,
+    /// Sites that run `version`.
     pub site_count: u32,
 }
 
@@ -319,10 +350,13 @@ pub enum ExclusionKind {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Exclusion {
+    /// What is cut off, and why.
     pub kind: ExclusionKind,
+    /// The ID of the site in the manifest.
     pub site_id: u32,
     /// The other end of a cut link.
     pub peer_site_id: Option<u32>,
+    /// The fleet time of the audit's verdict.
     pub issued_at_ms: u64,
     /// Null if it lasts until the authority replaces the site's key.
     pub expires_at_ms: Option<u64>,
@@ -331,12 +365,15 @@ pub struct Exclusion {
 /// A condition that needs the operator's attention.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alarm {
+    /// How urgent the condition is.
     pub severity: Severity,
+    /// The condition, as text for the operator.
     pub message: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SettlementProgress {
+    /// The length of a settlement interval.
     pub interval_s: u32,
     /// The newest interval that had been over for 10 s when the sites were last counted.
     pub due_interval: Option<u64>,
@@ -352,11 +389,15 @@ pub struct SettlementProgress {
 /// and keep their last values while `is_fresh` is false.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// The gateway's name, such as `g0`.
     pub gateway: String,
+    /// The version of the gateway's software.
     pub gateway_version: String,
     /// Hexadecimal.
     pub fleet_id: String,
+    /// The gateway's fleet time.
     pub fleet_time_ms: u64,
+    /// The revision of the manifest in use.
     pub manifest_revision: u64,
     /// The gateways of the manifest. Bit `i` is gateway `g<i>`.
     pub gateway_mask: Option<u16>,
@@ -373,7 +414,9 @@ pub struct Status {
     pub holds_command: bool,
     /// The most severe first.
     pub alarms: Vec<Alarm>,
+    /// Null unless the fleet is stopped.
     pub stop: Option<ActiveStop>,
+    /// Null without an unexpired setpoint.
     pub setpoint: Option<ActiveSetpoint>,
     /// The highest sequence that the gateway has seen, expired or not.
     pub highest_sequence: u64,
@@ -398,24 +441,34 @@ pub struct Status {
     pub available_discharge_w: Option<i64>,
     /// A magnitude.
     pub available_charge_w: Option<i64>,
+    /// The power that lasts 15 and 60 minutes.
     pub sustainable: SustainablePower,
     /// Sites in the manifest.
     pub site_count: u32,
+    /// The nameplate capacity of all sites in the manifest.
     pub total_capacity_wh: i64,
+    /// Sites in this gateway's component.
     pub reachable_site_count: Option<u32>,
+    /// Sites outside this gateway's component.
     pub unreachable_site_count: Option<u32>,
+    /// The nameplate capacity of the unreachable sites.
     pub unreachable_capacity_wh: Option<i64>,
     /// The ratings of the unreachable sites and batteries that may still deliver power: they have no watchdog,
     /// it has not expired, or they are ramping to 0 W. Null until the sites are identified.
     pub uncontrolled_w: Option<i64>,
     /// Capacity that is reachable but drained or without a working battery.
     pub out_of_service_capacity_wh: Option<i64>,
+    /// Gateways in the manifest.
     pub gateway_count: u32,
+    /// The gateways in this gateway's component.
     pub reachable_gateways: Vec<String>,
+    /// Whether the sites are within the balance band.
     pub balancing: BalancingState,
+    /// Sites that are outside the balance band.
     pub unbalanced_site_count: Option<u32>,
     /// Sites that balance toward the mean from ratio consensus. The other reachable ones use the gathered mean.
     pub ratio_mean_site_count: Option<u32>,
+    /// How far the sites have saved their intervals.
     pub settlement: SettlementProgress,
     /// The software of the reachable sites when they were last listed, oldest first.
     pub versions: Vec<VersionCount>,
@@ -469,9 +522,13 @@ pub enum OutageCause {
 /// A site that is unreachable, or reachable but not in service.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Outage {
+    /// The ID of the site in the manifest.
     pub site_id: u32,
+    /// The site's nameplate capacity.
     pub capacity_wh: i64,
+    /// True for a site that is connected but not in service.
     pub is_reachable: bool,
+    /// Whether the outage is maintenance or a fault.
     pub cause: OutageCause,
     /// When the site entered this state, as this gateway, the site or its neighbors have observed it.
     pub since_ms: u64,
@@ -519,9 +576,13 @@ pub enum EventKind {
 /// An entry of the gateway's stored event log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
+    /// The fleet time of the event.
     pub time_ms: u64,
+    /// The type of the event.
     pub kind: EventKind,
+    /// The event, as text for the operator.
     pub message: String,
+    /// The sites that it concerns. Absent if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub site_ids: Vec<u32>,
 }
@@ -529,7 +590,9 @@ pub struct Event {
 /// The means of commanded and delivered power over one step of the history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PowerSample {
+    /// The start of the step.
     pub time_ms: u64,
+    /// The mean of the unclamped command.
     pub commanded_w: i64,
     /// Null if the gateway had no fresh figures or did not hold the command.
     pub delivered_w: Option<i64>,

@@ -25,7 +25,9 @@ pub enum SettlementState {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SettlementStatus {
+    /// The state of the settlement log at this gateway.
     pub state: SettlementState,
+    /// The state and its remedy, as text for the operator.
     pub description: String,
     /// Whether the state has not been `running` for 30 s.
     pub is_stalled: bool,
@@ -47,8 +49,11 @@ pub struct SettlementStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PriceRow {
+    /// The first interval with these prices.
     pub first_interval: u32,
+    /// The price of net discharge, in millionths of the currency unit.
     pub energy_price_micros_per_kwh: Option<i64>,
+    /// The price of charge plus discharge, in millionths of the currency unit.
     pub throughput_price_micros_per_kwh: Option<i64>,
 }
 
@@ -76,16 +81,19 @@ impl From<PriceRow> for PriceChange {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PriceRequest {
+    /// The ID of the fleet, in hexadecimal.
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
     pub fleet_id: [u8; 16],
     /// The Unix time in microseconds. It must exceed that of every accepted request.
     pub sequence: u64,
+    /// The signer's Ed25519 public key, in hexadecimal.
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
     pub operator_key: [u8; 32],
     /// 1 to 4,000 rows, by strictly ascending interval.
     pub changes: Vec<PriceRow>,
+    /// The Ed25519 signature, in hexadecimal.
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
     pub signature: [u8; 64],
@@ -127,16 +135,23 @@ pub struct PriceReceipt {
 /// The public terms of a finished interval, from which an owner can recompute a bill.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HeaderSummary {
+    /// The index of the interval.
     pub interval: u32,
+    /// The fleet time at which the interval starts.
     pub start_ms: u64,
+    /// The index of the billing period.
     pub period: u32,
+    /// Whether this is the last interval of `period`.
     pub is_period_end: bool,
+    /// The price of net discharge, in millionths of the currency unit.
     pub energy_price_micros_per_kwh: i64,
+    /// The price of charge plus discharge, in millionths of the currency unit.
     pub throughput_price_micros_per_kwh: i64,
     /// The fair share of net discharge, in milliwatt-hours per kWh of weight.
     pub share_mwh_per_kwh: i64,
     /// The fair share of charge plus discharge per kWh of weight.
     pub throughput_mwh_per_kwh: i64,
+    /// The sum of the members' weights.
     pub total_weight_kwh: u64,
 }
 

@@ -274,7 +274,9 @@ pub(in crate::server) async fn get_periods(State(state): SharedState) -> Result<
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(in crate::server) struct ReceiptParameters {
+    /// The index of the billing period.
     period: Period,
+    /// The lowest site ID of the page.
     first_site: u32,
 }
 
@@ -297,6 +299,7 @@ pub(in crate::server) async fn get_period_receipts(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(in crate::server) struct SiteParameters {
+    /// The ID of the site in the manifest.
     site: u32,
 }
 
