@@ -63,11 +63,40 @@ groups:
           summary: The fleet is stopped, and refuses setpoints until the release.
 
       - alert: NexbridgeUncontrolledPower
-        expr: max by (job) (nexbridge_uncontrolled_power_watts and nexbridge_holds_command == 1) > 0
+        expr: >-
+          max by (job) (
+          (nexbridge_uncontrolled_power_watts or (nexbridge_uncontrolled_power_unknown == 1) * Inf)
+          and nexbridge_holds_command == 1) > 0
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: Up to {{ $value | humanize }}W may flow at unreachable sites without a watchdog.
+          summary: >-
+            {{ if lt $value 1e18 }}Up to {{ $value | humanize }}W{{ else }}An unknown power{{ end }}
+            may flow outside the fleet's control.
+
+      # Covers every critical alarm without an alert of its own, such as those of the audit.
+      - alert: NexbridgeCriticalAlarm
+        expr: >-
+          max by (job) (nexbridge_critical_alarms - nexbridge_stopped - nexbridge_shortfall_persistent
+          and nexbridge_holds_command == 1) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: The fleet has a critical alarm. `nexbridge status` names it.
+
+      - alert: NexbridgeSettlementStalled
+        expr: nexbridge_settlement_stalled == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The settlement log is stalled at gateway {{ $labels.instance }}.
+
+      - alert: NexbridgeStorageFailing
+        expr: nexbridge_storage_failing == 1 or nexbridge_history_lag_seconds > 10
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Gateway {{ $labels.instance }} cannot store its history or the newest stop or release.
 
       - alert: NexbridgeCertificateExpiring
         expr: nexbridge_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400

@@ -80,3 +80,49 @@ tests:
         exp_samples:
           - { labels: '{instance="dead"}', value: 1 }
           - { labels: '{instance="refusing"}', value: 1 }
+
+  - name: an audit alarm, a stalled log and failing storage raise alerts
+    interval: 1m
+    input_series:
+      - { series: 'nexbridge_holds_command{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_stopped{job="nexbridge",instance="g0"}', values: 0x10 }
+      - { series: 'nexbridge_shortfall_persistent{job="nexbridge",instance="g0"}', values: 0x10 }
+      - { series: 'nexbridge_critical_alarms{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_settlement_stalled{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_storage_failing{job="nexbridge",instance="g1"}', values: 1x10 }
+      - { series: 'nexbridge_history_lag_seconds{job="nexbridge",instance="g2"}', values: 0+60x10 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="NexbridgeCriticalAlarm"}', value: 1 }
+          - { labels: '{alertname="NexbridgeSettlementStalled",instance="g0"}', value: 1 }
+          - { labels: '{alertname="NexbridgeStorageFailing",instance="g1"}', value: 1 }
+          - { labels: '{alertname="NexbridgeStorageFailing",instance="g2"}', value: 1 }
+
+  - name: a stop raises one alert, and uncontrolled power stays raised while it is unknown
+    interval: 1m
+    input_series:
+      - { series: 'nexbridge_holds_command{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_stopped{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_shortfall_persistent{job="nexbridge",instance="g0"}', values: 0x10 }
+      - { series: 'nexbridge_critical_alarms{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_uncontrolled_power_watts{job="nexbridge",instance="g0"}', values: 1000 stale 1000 stale }
+      - { series: 'nexbridge_uncontrolled_power_unknown{job="nexbridge",instance="g0"}', values: 0 1 0 1 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="NexbridgeStopped"}', value: 1 }
+          - { labels: '{alertname="NexbridgeUncontrolledPower"}', value: 1 }
+    alert_rule_test:
+      - alertname: NexbridgeUncontrolledPower
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: nexbridge, severity: warning }
+            exp_annotations: { summary: Up to 1kW may flow outside the fleet's control. }
+      - alertname: NexbridgeUncontrolledPower
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: nexbridge, severity: warning }
+            exp_annotations: { summary: An unknown power may flow outside the fleet's control. }

@@ -50,3 +50,13 @@ def test_metrics_are_valid_and_cover_the_alert_rules(tmp_path: Path) -> None:
         "nexbridge_iec104_gateway_reachable",
         "nexbridge_iec104_newest_command_refused",
     }
+
+
+def test_critical_alarm_of_the_status_is_counted(tmp_path: Path) -> None:
+    with run_fleet(tmp_path) as fleet:
+        fleet.run_command("setpoint 2MW --once")
+        fleet.wait_for_power(2_000_000)
+        fleet.run_command("stop")
+        fleet.wait_for_power(0)
+        metrics = fleet.fetch_path("/metrics").decode()
+    assert re.search(r"^nexbridge_critical_alarms [1-9]", metrics, re.MULTILINE)

@@ -275,3 +275,27 @@ fn gateways_that_have_never_reached_a_site_list_all_as_unreachable() {
     full_plan.save(&fleet.get_directory()).unwrap();
     wait_for_outage_count(0);
 }
+
+#[test]
+fn blocked_history_reads_delay_neither_outage_lists_nor_manifest_updates() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    fleet.run("fleet up");
+    // Opening a FIFO blocks like a read from a hung disk.
+    let history_path = fleet.get_path("fleet/data/g0/history.sqlite");
+    fs::rename(&history_path, fleet.get_path("history.sqlite")).unwrap();
+    let exit_status = std::process::Command::new("mkfifo")
+        .arg(&history_path)
+        .status();
+    assert!(exit_status.unwrap().success());
+    let paths = ["power/history", "events/history", "scores", "history.csv"];
+    let open_read = |path| open_request(&fleet, &format!("GET /v1/{path}"), "localhost", "");
+    // A client that gives up must not free the slot of a read that is still blocked.
+    for _ in 0..8 {
+        let mut reads = paths.map(open_read);
+        (reads[3].set_read_timeout(Some(Duration::from_millis(100)))).unwrap();
+        assert!(reads[3].read(&mut [0]).is_err(), "the read is not blocked");
+    }
+    assert_eq!(read_response(open_read("outages")).0, 200);
+    let update = open_request(&fleet, "POST /v1/manifest-updates", "localhost", "invalid");
+    assert_eq!(read_response(update).0, 400);
+}

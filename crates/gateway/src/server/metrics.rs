@@ -1,6 +1,6 @@
 //! Prometheus metrics. Gauges of measured figures are absent until the first round has finished.
 
-use crate::api::{BalancingState, RefusalCode, Status};
+use crate::api::{BalancingState, RefusalCode, Severity, Status};
 use nexbridge_protocol::Counters;
 use prometheus::{
     Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGaugeVec, Opts, Registry,
@@ -9,6 +9,13 @@ use prometheus::{
 use std::time::Duration;
 
 const JOULES_PER_WATT_HOUR: f64 = 3600.0;
+
+/// The conditions that the status has only as the text of an alarm.
+pub(super) struct ProcessHealth {
+    pub certificate_expiry_ms: Option<u64>,
+    pub is_settlement_stalled: bool,
+    pub is_storage_failing: bool,
+}
 
 pub(super) struct RequestMetrics {
     outcomes: IntCounterVec,
@@ -54,7 +61,7 @@ impl RequestMetrics {
         &self,
         status: &Status,
         counters: &Counters,
-        certificate_expiry_ms: Option<u64>,
+        health: &ProcessHealth,
     ) -> Result<String> {
         let registry = Registry::new_custom(Some("nexbridge".into()), None)?;
         registry.register(Box::new(self.outcomes.clone()))?;
@@ -69,12 +76,7 @@ impl RequestMetrics {
                 .set(count.site_count.into());
         }
         registry.register(Box::new(versions))?;
-        let certificate_gauge = (
-            "tls_certificate_expiry_timestamp_seconds",
-            "When the TLS certificate in use expires",
-            certificate_expiry_ms.map(|time_ms| (time_ms / 1000) as f64),
-        );
-        for (name, help, value) in list_gauges(status).into_iter().chain([certificate_gauge]) {
+        for (name, help, value) in list_gauges(status, health) {
             if let Some(value) = value {
                 let gauge = Gauge::new(name, help)?;
                 gauge.set(value);
@@ -95,13 +97,50 @@ impl RequestMetrics {
     }
 }
 
-fn list_gauges(status: &Status) -> Vec<(&'static str, &'static str, Option<f64>)> {
+fn list_gauges(
+    status: &Status,
+    health: &ProcessHealth,
+) -> Vec<(&'static str, &'static str, Option<f64>)> {
     let from_flag = |flag: bool| Some(f64::from(flag));
     let from_power = |power_w: Option<i64>| power_w.map(|power_w| power_w as f64);
     let from_energy =
         |energy_wh: Option<i64>| energy_wh.map(|energy_wh| energy_wh as f64 * JOULES_PER_WATT_HOUR);
     let settlement = &status.settlement;
+    let count_alarms = |severity| {
+        let alarms = status.alarms.iter();
+        Some(alarms.filter(|alarm| alarm.severity == severity).count() as f64)
+    };
     vec![
+        (
+            "critical_alarms",
+            "Critical alarms in the status",
+            count_alarms(Severity::Critical),
+        ),
+        (
+            "warning_alarms",
+            "Warnings in the status",
+            count_alarms(Severity::Warning),
+        ),
+        (
+            "settlement_stalled",
+            "1 if the settlement log has not been running for 30 s",
+            from_flag(health.is_settlement_stalled),
+        ),
+        (
+            "storage_failing",
+            "1 if the history or the newest stop or release cannot be stored",
+            from_flag(health.is_storage_failing),
+        ),
+        (
+            "history_lag_seconds",
+            "Age of the oldest record that the history has yet to store",
+            Some(status.history_lag_s),
+        ),
+        (
+            "tls_certificate_expiry_timestamp_seconds",
+            "When the TLS certificate in use expires",
+            (health.certificate_expiry_ms).map(|time_ms| (time_ms / 1000) as f64),
+        ),
         (
             "figures_fresh",
             "1 if the measured figures come from a recent round",
@@ -176,6 +215,11 @@ fn list_gauges(status: &Status) -> Vec<(&'static str, &'static str, Option<f64>)
             "uncontrolled_power_watts",
             "Power that may still flow at unreachable sites or batteries",
             from_power(status.uncontrolled_w),
+        ),
+        (
+            "uncontrolled_power_unknown",
+            "1 while the uncontrolled power has no known bound",
+            from_flag(status.uncontrolled_w.is_none()),
         ),
         (
             "sustainable_quarter_hour_discharge_watts",

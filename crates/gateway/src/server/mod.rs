@@ -1,6 +1,7 @@
 //! The gateway process: the mesh node on the calling thread, and HTTP, storage and settlement on others.
 
 mod access;
+mod blocking;
 mod commands;
 mod dashboard;
 mod grid_meter;
@@ -38,8 +39,6 @@ use storage::Storage;
 
 const STORAGE_QUEUE_LENGTH: usize = 1024;
 const NOTIFICATION_QUEUE_LENGTH: usize = 64;
-/// For outage lists, history reads, stop orders and manifest updates.
-const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 
 pub struct GatewayOptions {
     pub secret: SecretKey,
@@ -62,7 +61,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     let keys = options.secret.derive_public_keys();
     let http_runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .max_blocking_threads(blocking::MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?;
     let listener = http_runtime.block_on(Listener::bind(&options.http))?;
@@ -136,6 +135,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         unstored_since_us: u64::MAX.into(),
         storage_requests,
         notifications: tokio::sync::broadcast::Sender::new(NOTIFICATION_QUEUE_LENGTH),
+        thread_quotas: blocking::ThreadQuotas::new(),
         metrics: metrics::RequestMetrics::new()?,
     });
     let (handle, census_state) = (runtime.get_handle(), state.clone());

@@ -1,6 +1,7 @@
 //! The HTTP handlers and their OpenAPI description.
 
 use super::access::{AccessPolicy, check_access};
+use super::blocking::{JobClass, run_blocking};
 use super::dashboard::build_dashboard_router;
 use super::state::{GatewayState, Notification};
 use super::{commands, history, settlement};
@@ -15,7 +16,7 @@ use axum::{Json, Router, middleware};
 use futures_util::{Stream, StreamExt, stream};
 use nexbridge_fleet::update::MAX_UPDATE_LENGTH;
 use nexbridge_node::read_clock;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
 use utoipa::{IntoParams, OpenApi};
@@ -160,7 +161,7 @@ async fn get_outages(
     query: Result<Query<OutageParameters>, QueryRejection>,
 ) -> Result<Response, Refusal> {
     let limit = query?.limit.unwrap_or(usize::MAX);
-    run_blocking(state, RefusalCode::Unavailable, move |state| {
+    run_blocking(state, JobClass::OutageList, move |state| {
         Ok(state.lock_view().build_outage_list(read_clock(), limit))
     })
     .await
@@ -205,7 +206,7 @@ async fn submit_manifest_update(
     request: Request,
 ) -> Result<Response, Refusal> {
     let update = read_body(request, MAX_UPDATE_LENGTH, MANIFEST_BODY_TIMEOUT).await?;
-    run_blocking(state, RefusalCode::InvalidRequest, move |state| {
+    run_blocking(state, JobClass::ManifestUpdate, move |state| {
         Ok(ManifestReceipt {
             revision: state.submit_manifest_update(&update)?,
         })
@@ -213,30 +214,42 @@ async fn submit_manifest_update(
     .await
 }
 
-/// Runs `job` and encodes its result outside the thread that serves setpoints.
-pub(super) async fn run_blocking<T: Serialize>(
-    state: Arc<GatewayState>,
-    error_code: RefusalCode,
-    job: impl FnOnce(&GatewayState) -> anyhow::Result<T> + Send + 'static,
-) -> Result<Response, Refusal> {
-    let outcome =
-        tokio::task::spawn_blocking(move || job(&state).map(|body| Json(body).into_response()))
-            .await;
-    (outcome.unwrap_or_else(|error| Err(error.into())))
-        .map_err(|error| Refusal::new(error_code, format!("{error:#}")))
-}
-
 /// Get Prometheus metrics
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The Prometheus text format", content_type = "text/plain", body = String)))]
 async fn get_metrics(State(state): SharedState) -> Result<impl IntoResponse, Refusal> {
     let counters = *state.lock_counters();
-    let expiry_ms = state
-        .certificate
-        .as_ref()
-        .map(|certificate| certificate.get_expiry_ms());
     let text = (state
         .metrics
-        .encode(&state.build_status(), &counters, expiry_ms))
+        .encode(&state.build_status(), &counters, &state.get_health()))
     .map_err(|error| Refusal::new(RefusalCode::Unavailable, error.to_string()))?;
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::Value;
+
+    #[test]
+    fn every_field_and_parameter_has_a_description() {
+        let api = serde_json::json!(ApiDescription::openapi());
+        let list_entries = |value: &Value| value.as_object().cloned().unwrap_or_default();
+        let mut fields = Vec::new();
+        for (schema_name, schema) in list_entries(&api["components"]["schemas"]) {
+            let properties = list_entries(&schema["properties"]).into_iter();
+            fields.extend(properties.map(|(name, field)| (format!("{schema_name}.{name}"), field)));
+        }
+        for (path, item) in list_entries(&api["paths"]) {
+            for parameter in item["get"]["parameters"].as_array().into_iter().flatten() {
+                fields.push((format!("{path} {}", parameter["name"]), parameter.clone()));
+            }
+        }
+        assert!(fields.len() > 100);
+        // An optional reference is `oneOf` null and the described reference.
+        fields.retain(|(_, field)| {
+            field["description"].is_null() && field["oneOf"][1]["description"].is_null()
+        });
+        let names = Vec::from_iter(fields.iter().map(|(name, _)| name));
+        assert!(names.is_empty(), "no description: {names:?}");
+    }
 }

@@ -1,8 +1,9 @@
 //! The state that the node's thread, the HTTP handlers and the storage thread share.
 
+use super::blocking::ThreadQuotas;
 use super::commands::RecentCommands;
 use super::history::{HistoryReader, Record};
-use super::metrics::RequestMetrics;
+use super::metrics::{ProcessHealth, RequestMetrics};
 use super::settlement::PoolHandle;
 use super::storage::Storage;
 use super::tls::Certificate;
@@ -59,6 +60,7 @@ pub(super) struct GatewayState {
     pub unstored_since_us: AtomicU64,
     pub storage_requests: SyncSender<StorageRequest>,
     pub notifications: broadcast::Sender<Notification>,
+    pub thread_quotas: ThreadQuotas,
     pub metrics: RequestMetrics,
 }
 
@@ -141,6 +143,16 @@ impl GatewayState {
             });
         }
         status
+    }
+
+    pub fn get_health(&self) -> ProcessHealth {
+        ProcessHealth {
+            certificate_expiry_ms: (self.certificate.as_ref())
+                .map(|certificate| certificate.get_expiry_ms()),
+            is_settlement_stalled: self.pool.get_status().is_stalled,
+            is_storage_failing: self.is_history_failing.load(Ordering::Relaxed)
+                || self.stop.get_storage_error().is_some(),
+        }
     }
 
     pub fn find_certificate_alarm(&self) -> Option<Alarm> {

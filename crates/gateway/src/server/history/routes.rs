@@ -3,7 +3,8 @@
 use crate::api::{
     Event, HistoryTable, HourlyScore, PowerSample, Refusal, RefusalCode, get_variant_name,
 };
-use crate::server::routes::{SharedState, run_blocking};
+use crate::server::blocking::{JobClass, run_blocking};
+use crate::server::routes::SharedState;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
@@ -48,7 +49,7 @@ pub async fn get_power_history(
     let step_ms = u64::from(duration_s.div_ceil(MAX_SAMPLE_COUNT).max(1)) * 1000;
     let end_ms = state.build_status().fleet_time_ms + 1;
     let start_ms = end_ms.saturating_sub(u64::from(duration_s) * 1000);
-    run_blocking(state, RefusalCode::Unavailable, move |state| {
+    run_blocking(state, JobClass::HistoryRead, move |state| {
         state.history.read_power(start_ms..end_ms, step_ms)
     })
     .await
@@ -78,7 +79,7 @@ pub async fn get_event_history(
         parameters.limit.unwrap_or(DEFAULT_ROW_COUNT),
         MAX_ROW_COUNT,
     )?;
-    run_blocking(state, RefusalCode::Unavailable, move |state| {
+    run_blocking(state, JobClass::HistoryRead, move |state| {
         (state.history).read_events(limit, parameters.include_setpoints == Some(true))
     })
     .await
@@ -105,7 +106,7 @@ pub async fn get_scores(
         query?.limit.unwrap_or(DEFAULT_ROW_COUNT),
         MAX_ROW_COUNT,
     )?;
-    run_blocking(state, RefusalCode::Unavailable, move |state| {
+    run_blocking(state, JobClass::HistoryRead, move |state| {
         state.history.read_scores(limit)
     })
     .await
@@ -138,9 +139,14 @@ pub async fn export_history(
     let range_ms = parameters.from_ms.unwrap_or(0)..parameters.to_ms.unwrap_or(now_ms + 1);
     let read_page = move |cursor| {
         let (history, range_ms) = (state.history.clone(), range_ms.clone());
+        let (state, job) = (state.clone(), move || {
+            history.export_page(table, &range_ms, cursor)
+        });
         async move {
-            tokio::task::spawn_blocking(move || history.export_page(table, &range_ms, cursor))
-                .await?
+            state
+                .thread_quotas
+                .run_job(JobClass::HistoryRead, job)
+                .await
         }
     };
     let (first_page, cursor) = (read_page(None).await)

@@ -1,0 +1,62 @@
+//! Runs blocking jobs outside the thread that serves setpoints. Each class of job has its own quota of
+//! threads, so that jobs that wait for a hung disk delay no other class.
+
+use super::state::GatewayState;
+use crate::api::{Refusal, RefusalCode};
+use axum::Json;
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use std::sync::Arc;
+use tokio::sync::Semaphore;
+
+const CLASS_COUNT: usize = 3;
+const THREAD_COUNT_PER_CLASS: usize = 4;
+/// One more thread reloads the TLS certificate.
+pub(super) const MAX_BLOCKING_THREAD_COUNT: usize = CLASS_COUNT * THREAD_COUNT_PER_CLASS + 1;
+
+#[derive(Clone, Copy)]
+pub(super) enum JobClass {
+    HistoryRead,
+    OutageList,
+    ManifestUpdate,
+}
+
+pub(super) struct ThreadQuotas([Arc<Semaphore>; CLASS_COUNT]);
+
+impl ThreadQuotas {
+    pub fn new() -> Self {
+        Self(std::array::from_fn(|_| {
+            Arc::new(Semaphore::new(THREAD_COUNT_PER_CLASS))
+        }))
+    }
+
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        class: JobClass,
+        job: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let permit = self.0[class as usize].clone().acquire_owned().await?;
+        tokio::task::spawn_blocking(move || {
+            // The thread stays occupied if the request is canceled, so it owns the permit.
+            let _permit = permit;
+            job()
+        })
+        .await?
+    }
+}
+
+/// Runs `job` and encodes its result on a thread of `class`.
+pub(super) async fn run_blocking<T: Serialize>(
+    state: Arc<GatewayState>,
+    class: JobClass,
+    job: impl FnOnce(&GatewayState) -> anyhow::Result<T> + Send + 'static,
+) -> Result<Response, Refusal> {
+    let error_code = match class {
+        JobClass::HistoryRead | JobClass::OutageList => RefusalCode::Unavailable,
+        JobClass::ManifestUpdate => RefusalCode::InvalidRequest,
+    };
+    let job_state = state.clone();
+    let build_response = move || job(&job_state).map(|body| Json(body).into_response());
+    (state.thread_quotas.run_job(class, build_response).await)
+        .map_err(|error| Refusal::new(error_code, format!("{error:#}")))
+}
