@@ -174,6 +174,7 @@ fn reading_equals_the_reading_of_the_model_with_its_ratings() {
     let expected = BatteryReading {
         max_charge: Some(RATING),
         max_discharge: Some(RATING),
+        capacity: Some(SITE.nameplate.capacity),
         ..model_reading.unwrap()
     };
     for max_read_count in [None, Some(100), Some(4)] {

@@ -8,9 +8,9 @@ use std::time::Duration;
 /// A probe exceeds a limit by this many margins, so that a battery that follows it gives an outlier.
 const PROBE_MARGIN_COUNT: f64 = 2.0;
 /// A stuck battery is probed with this share of the rating in one of this many turns, because it may only
-/// have a deadband, of up to the last share. No site covers for a pulse that a returning battery follows.
+/// have a deadband, of up to the last share.
 const PULSE_SHARE: f64 = 0.03;
-const PULSE_TURN_COUNT: u128 = 14;
+const PULSE_TURN_COUNT: u128 = 32;
 pub(super) const MAX_DEADBAND_SHARE: f64 = 0.02;
 /// A limit within that deadband gets the same pulse in one of this many turns. It has no effect while the limit lasts.
 const LIMIT_PULSE_TURN_COUNT: u128 = 4;
@@ -95,13 +95,15 @@ impl Estimator {
         let turn_count = self.count_probe_turns(now);
         let ignored = self.verdict.map_or(0.0, |verdict| verdict.setpoint);
         let needs_pulse = turn_count > 0 || ignored.abs() < MAX_DEADBAND_SHARE * self.rating;
-        let (pulse, index) = if needs_pulse && turn_count.is_multiple_of(PULSE_TURN_COUNT) {
-            (PULSE_SHARE * self.rating, turn_count / PULSE_TURN_COUNT)
+        let is_pulse =
+            needs_pulse && turn_count % PULSE_TURN_COUNT < 1 + u128::from(turn_count > 1);
+        let pulse = if is_pulse {
+            PULSE_SHARE * self.rating
         } else {
-            (0.0, turn_count)
+            0.0
         };
         let magnitude = pulse.max(self.deadband + PROBE_MARGIN_COUNT * self.get_margin());
-        magnitude.copysign(if index.is_multiple_of(2) {
+        magnitude.copysign(if turn_count.is_multiple_of(2) {
             ignored
         } else {
             -ignored
