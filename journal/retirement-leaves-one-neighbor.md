@@ -9,3 +9,6 @@
 - **Tests.** `retirement_does_not_begin_if_it_would_leave_a_site_with_one_neighbor`, `retirement_does_not_begin_if_the_removal_would_split_the_mesh`,
   `retirement_names_the_sites_that_fall_below_four_neighbors`
 - **Cost.** Such a retirement waits until another site has an address.
+
+A second model tester overlapped three retirements, which the check missed. It now removes the retiring sites first:
+`retiring_sites_count_as_removed_when_another_retirement_begins`.

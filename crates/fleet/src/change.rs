@@ -205,9 +205,13 @@ fn check_key_is_new(manifest: &Manifest, member: &Member) -> Result<()> {
     }
 }
 
-/// Fails if the removal of site `id` would fail, or would reveal another site's values to its only neighbor.
+/// Fails if the removal of site `id`, after those that are retiring, would fail, or would reveal another site's values to its only neighbor.
 fn check_removal(old: &Manifest, id: NodeId) -> Result<()> {
-    let new = Change::Retire(id).derive_manifest(old)?;
+    let retiring_members = old.members.iter().filter(|member| member.is_retiring);
+    let mut new = old.clone();
+    for id in retiring_members.map(|member| member.id).chain([id]) {
+        new = Change::Retire(id).derive_manifest(&new)?;
+    }
     match (list_underconnected_sites(old, &new)?.iter()).find(|(_, degree)| *degree < 2) {
         Some((site, _)) => bail!(
             "site {site} would keep a single neighbor, which could read its power and position; \

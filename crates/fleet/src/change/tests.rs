@@ -107,6 +107,16 @@ fn retirement_does_not_begin_if_it_would_leave_a_site_with_one_neighbor() {
 }
 
 #[test]
+fn retiring_sites_count_as_removed_when_another_retirement_begins() {
+    let mut manifest = build_manifest_with_nat();
+    for id in [0, 1].map(NodeId) {
+        manifest = (Change::BeginRetirement(id).derive_manifest(&manifest)).unwrap();
+    }
+    let result = Change::BeginRetirement(NodeId(2)).derive_manifest(&manifest);
+    assert_error(result, "site 4 would keep a single neighbor");
+}
+
+#[test]
 fn retirement_does_not_begin_if_the_removal_would_split_the_mesh() {
     let manifest = remove_sites(build_manifest_with_nat(), 0..3);
     let result = Change::BeginRetirement(NodeId(3)).derive_manifest(&manifest);
