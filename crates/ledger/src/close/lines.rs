@@ -204,6 +204,7 @@ pub(super) fn build_closing(
             line.position = (previous_amount.position).unwrap_or(previous - line.pool_share);
             line.operator_share = previous - line.position - line.pool_share;
             line.scope = previous_amount.scope.unwrap_or(scope);
+            line.scope.is_partial = previous_amount.is_partial && !line.scope.is_open;
             let positions = parts
                 .iter()
                 .map(|part| part.accounts[index].position.money_picos);

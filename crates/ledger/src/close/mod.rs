@@ -68,6 +68,7 @@ pub fn close_month(
         return Err(CloseError::NoEvidence);
     }
     let scope = Scope {
+        is_partial: false,
         month: Selection::find_month(
             Schedule::new(&manifest.parameters),
             *options.intervals.start(),

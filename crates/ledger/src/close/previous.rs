@@ -42,7 +42,7 @@ pub fn read_previous_amounts(path: &Path) -> Result<BTreeMap<NodeId, PreviousAmo
         let may_owe = (row.get_optional_number("max_owed", 0.0..=f64::MAX)?) > Some(0.0);
         let amount = PreviousAmount {
             scope,
-            is_partial: scope.is_some_and(|scope| scope.is_open)
+            is_partial: scope.is_some_and(|scope| scope.is_open || scope.is_partial)
                 || (may_owe && row.get_text("status").eq_ignore_ascii_case("provisional")),
             total: to_cents(row.get_number("amount", range.clone())?),
             position: row

@@ -6,6 +6,7 @@ use serde::{Serialize, Serializer};
 use std::fmt;
 
 const OPEN_SUFFIX: &str = "(open)";
+const PARTIAL_SUFFIX: &str = "(partial)";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Scope {
@@ -14,11 +15,14 @@ pub struct Scope {
     pub periods: Option<[Period; 2]>,
     /// Whether the evidence ends within the last of `periods`.
     pub is_open: bool,
+    /// Whether a kept position lacks the end of a period that has ended.
+    pub is_partial: bool,
 }
 
 impl Scope {
     pub(super) fn parse_text(text: &str) -> Option<Self> {
         let mut words = Vec::from_iter(text.split_whitespace());
+        let is_partial = words.pop_if(|word| *word == PARTIAL_SUFFIX).is_some();
         let is_open = words.pop_if(|word| *word == OPEN_SUFFIX).is_some();
         let periods = match words.get(1..)? {
             ["release", "0.1.0"] => None,
@@ -31,6 +35,7 @@ impl Scope {
             month,
             periods,
             is_open,
+            is_partial,
         })
     }
 
@@ -60,6 +65,9 @@ impl fmt::Display for Scope {
         }?;
         if self.is_open {
             write!(formatter, " {OPEN_SUFFIX}")?;
+        }
+        if self.is_partial {
+            write!(formatter, " {PARTIAL_SUFFIX}")?;
         }
         Ok(())
     }

@@ -126,13 +126,17 @@ fn forced_close_needs_the_file_behind_a_position_that_lacks_the_end_of_its_perio
             .metered_kwh
             .retain(|site, _| (index, *site) != (1, 0))
     });
-    let previous =
+    let mut previous =
         close_with_gateways(&books, &write_statements(&books, &[0]), 0, &build_options());
-    let options = add_previous(&books, &previous, build_forced_options());
-    assert_incomplete(
-        &close_with_gateways(&books, &[], 0, &options),
-        "--final is ignored, because the previous amount of site 0",
-    );
+    // A close that only keeps the position must pass on that it is incomplete.
+    for _ in 0..3 {
+        let options = add_previous(&books, &previous, build_forced_options());
+        previous = close_with_gateways(&books, &[], 0, &options);
+        assert_incomplete(
+            &previous,
+            "--final is ignored, because the previous amount of site 0",
+        );
+    }
 }
 
 #[test]
