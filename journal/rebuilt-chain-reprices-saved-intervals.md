@@ -11,4 +11,4 @@ sequence. [The close](close-after-rebuild.md) noticed only a sequence that began
 
 **Test.** `emptied_site_states_from_which_interval_it_has_continued_its_receipts` and `receipts_that_begin_anew_after_a_rebuild_are_not_final`.
 
-**Cost.** Up to 5 bytes per receipt. A statement holds one such range, so of two losses of one site's ledger in a period, the close sees the longer.
+**Cost.** Up to 5 bytes per receipt. `longer-outage-hides-lost-receipts.md` covers two losses in one period.

@@ -82,6 +82,7 @@ mod tests {
                 sample_interval: Interval::MAX,
                 filing_interval: Interval::MAX,
                 first_interval: Interval::MAX,
+                follows_rebuild: true,
             }),
         };
         let treasurer_key = treasurer.derive_public_keys().signing;

@@ -76,13 +76,8 @@ pub struct ChainStart {
     pub filing_interval: Interval,
     /// The first interval of that receipt.
     pub first_interval: Interval,
-}
-
-impl ChainStart {
-    /// Returns the number of intervals that the site may have filed a second time.
-    pub fn count_intervals(self) -> u32 {
-        self.filing_interval.saturating_sub(self.first_interval)
-    }
+    /// Whether the log had ever been rebuilt by then. If not, no interval of the range was filed twice.
+    pub follows_rebuild: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

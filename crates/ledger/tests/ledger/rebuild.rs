@@ -35,6 +35,7 @@ fn receipts_that_begin_anew_after_a_rebuild_are_not_final() {
             sample_interval,
             filing_interval,
             first_interval,
+            follows_rebuild: true,
         };
         let mut books =
             build_example(|_, clearing| clearing.chain_starts = [(2, chain_start)].into());
@@ -84,6 +85,7 @@ fn joiner_whose_opening_receipt_precedes_the_rebuild_is_final() {
             sample_interval: 1,
             filing_interval: 3,
             first_interval,
+            follows_rebuild: true,
         };
         let mut books = Books::new(&[1000; 3]);
         let manifest = &mut books.fleet.manifest;

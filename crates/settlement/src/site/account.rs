@@ -288,7 +288,11 @@ impl Account {
     }
 
     /// `headers` follow the newest acknowledged receipt. Returns `None` if the registers are unknown.
-    pub fn build_draft(&mut self, headers: Vec<Certified<Header>>) -> Option<Draft> {
+    pub fn build_draft(
+        &mut self,
+        headers: Vec<Certified<Header>>,
+        log_generation: u32,
+    ) -> Option<Draft> {
         let (saved, recorder) = (self.saved.as_ref()?, self.recorder.as_mut()?);
         let acknowledgement = saved.acknowledgement;
         let first_header = headers[0].value;
@@ -307,21 +311,24 @@ impl Account {
             sample_interval: recorder.get_open_interval(),
             filing_interval: recorder.get_open_interval(),
             first_interval: first_header.interval,
+            follows_rebuild: log_generation > 0,
         };
         let earlier_start = previous.and_then(|checkpoint| checkpoint.chain_start);
-        // Of two in one period, the statement keeps the longer.
-        let outweighs_continuation = |start: ChainStart| {
-            start.filing_interval > first_header.totals.first_interval
-                && start.count_intervals() > continuation.count_intervals()
-        };
+        // A statement has one range, which must cover an earlier one of the period that may span a rebuild.
+        let first_interval = earlier_start
+            .filter(|start| {
+                start.follows_rebuild && start.filing_interval > first_header.totals.first_interval
+            })
+            .map_or(first_header.interval, |start| start.first_interval);
         let chain_start = match previous {
             Some(opening) if opening.sequence == 0 => Some(ChainStart {
                 sample_interval: self.schedule.get_interval(opening.last_sample.time),
                 ..continuation
             }),
-            _ if self.has_lost_readings && !earlier_start.is_some_and(outweighs_continuation) => {
-                Some(continuation)
-            }
+            _ if self.has_lost_readings => Some(ChainStart {
+                first_interval,
+                ..continuation
+            }),
             _ => earlier_start,
         };
         let (period_total, earlier_weights_kwh) = if first_header.period == acknowledgement.period {

@@ -634,7 +634,8 @@ impl SiteSettlement {
             return;
         }
         let last_interval = next_interval + headers.len() as Interval - 1;
-        let Some(mut draft) = account.build_draft(headers) else {
+        let Some(mut draft) = account.build_draft(headers, self.manifest.parameters.log_generation)
+        else {
             return;
         };
         // A final receipt leads to the site's removal, after which it can fetch nothing.

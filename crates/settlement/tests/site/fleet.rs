@@ -158,7 +158,12 @@ impl Fleet {
     }
 
     pub fn start() -> Self {
+        Self::start_with_periods(4)
+    }
+
+    pub fn start_with_periods(period_interval_count: u32) -> Self {
         let mut fleet = Self::new();
+        fleet.manifest.parameters.period_interval_count = period_interval_count.try_into().ok();
         fleet.start_empty_gateway();
         (0..SITE_COUNT).for_each(|index| fleet.start_site(index));
         fleet

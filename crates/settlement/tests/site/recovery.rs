@@ -495,9 +495,6 @@ fn emptied_site_states_from_which_interval_it_has_continued_its_receipts() {
     fleet.run_until(57.0);
     fleet.wipe_site(1);
     fleet.run_until(77.0);
-    // A shorter gap does not replace it.
-    fleet.wipe_site(1);
-    fleet.run_until(87.0);
     let start = fleet.sites[1].list_statements().pop().unwrap().chain_start;
     let intervals = start.map(|start| start.first_interval..start.filing_interval);
     assert_eq!(intervals, Some(2..5));
@@ -552,6 +549,39 @@ fn old_disk_states_from_which_interval_it_has_continued_after_a_rebuild() {
         assert!(
             start.first_interval == 2 && start.filing_interval >= 5,
             "is_pending = {is_pending}, is_restarted = {is_restarted}: {start:?}"
+        );
+    }
+}
+
+#[test]
+fn other_continuation_does_not_hide_one_that_spans_a_rebuild() {
+    for (is_rebuild_first, outage_s) in [(true, 150.0), (false, 150.0), (true, 0.0)] {
+        let mut fleet = Fleet::start_with_periods(100);
+        let mut time_s = 20.0;
+        let mut rebuild_interval = 0;
+        for has_rebuild in [is_rebuild_first, !is_rebuild_first] {
+            fleet.run_until(time_s);
+            let old_store = fleet.sites[1].store.clone();
+            time_s += 12.0;
+            fleet.run_until(time_s);
+            (fleet.sites[1].machine, fleet.sites[1].store) = (None, old_store);
+            if has_rebuild {
+                rebuild_interval = (time_s / 10.0) as u32;
+                fleet.revise_manifest(|manifest| manifest.parameters.log_generation += 1);
+                fleet.start_empty_gateway();
+            } else {
+                time_s += outage_s;
+                fleet.run_until(time_s);
+            }
+            fleet.start_site(1);
+            time_s += 48.0;
+        }
+        fleet.run_until(time_s);
+        let statement = fleet.sites[1].list_statements().pop().unwrap();
+        let start = statement.chain_start.unwrap();
+        assert!(
+            (start.first_interval + 1..=start.filing_interval).contains(&rebuild_interval),
+            "is_rebuild_first = {is_rebuild_first}, rebuild_interval = {rebuild_interval}: {start:?}"
         );
     }
 }
