@@ -333,3 +333,9 @@ The two executions of that proof are indistinguishable, so no answer keeps S1, S
 the window, and a quorum of sites would break S6. But S3 and S6 are the project's reading. The cooperative's words, "may be delayed, never
 altered", allow waiting for the absent site, so the mismatch is unavoidable only without blocking. Both ends do store the same signed commitment, no saved record changes, and
 no bill is wrong. Their records name different counterparties, and with the pool's side that clearing does not sum to zero. The independent `counterparties` check still fails on it.
+
+## The standby energy before time 0
+
+The review of `13dc27a` is by a model that did not write it, and by reading. It is accepted. The range comes from the battery model's true energy at the readings that can
+open the ledger, not from a statement. The wider outer limit only clamps that true range, and is still zero for an ideal inverter. Without a recorded range, the rule equals the old one.
+A site that opened its ledger late would widen its range, up to that limit.
