@@ -12,3 +12,6 @@ Voters that only wait for the retiring gateway after their reboot count if that 
 **Test.** `g0_can_retire_only_while_the_others_are_a_quorum`, which replaces a test that let a gateway leave a log without a quorum.
 
 **Cost.** Retiring a gateway of a lost majority takes `--force`.
+
+**Two commands at once.** A model tester then retired two of three gateways simultaneously. Each check had counted the other gateway. The command now signs only if the
+gateways are still those that it has checked, and otherwise checks again. `simultaneous_retirements_of_two_gateways_keep_the_log` shows it.

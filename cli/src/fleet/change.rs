@@ -231,7 +231,15 @@ fn upgrade_manifest(
 
 pub fn commit_change(change: Change, options: &ChangeOptions) -> Result<()> {
     let directory = FleetDirectory::new(&options.connection.fleet);
-    let mut authority = Authority::open(&directory)?;
+    commit_locked_change(Authority::open(&directory)?, change, options)
+}
+
+/// For a caller that has checked a condition on the manifest of `authority`.
+pub fn commit_locked_change(
+    mut authority: Authority,
+    change: Change,
+    options: &ChangeOptions,
+) -> Result<()> {
     // Invalid connection options must fail before anything is signed.
     let client = (!options.no_publish)
         .then(|| options.connection.create_client())

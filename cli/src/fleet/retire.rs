@@ -42,9 +42,9 @@ pub fn run(Arguments { id, force, options }: Arguments) -> Result<()> {
         return Ok(());
     }
     if id.is_gateway() && !force {
-        super::retire_gateway::wait_for_remaining_quorum(id, &options)?;
+        return super::retire_gateway::retire_gateway(id, &options);
     }
-    if !id.is_gateway() && !force {
+    if !force {
         if !is_retiring {
             commit_change(Change::BeginRetirement(id), &options)?;
         }
@@ -56,7 +56,7 @@ pub fn run(Arguments { id, force, options }: Arguments) -> Result<()> {
         }
         wait_for_final_receipt(id, &parameters, &options)?;
     }
-    let change = if id.is_gateway() || force {
+    let change = if force {
         Change::Retire(id)
     } else {
         Change::CompleteRetirement(id)

@@ -1,9 +1,10 @@
 //! A gateway keeps its links until the others can continue the settlement log without it.
 
-use super::change::ChangeOptions;
+use super::change::{ChangeOptions, commit_locked_change};
 use anyhow::{Result, ensure};
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::authority::Authority;
+use nexbridge_fleet::change::Change;
 use nexbridge_gateway::client::GatewayClient;
 use nexbridge_settlement::gateway::{MAX_READ_INDEX_AGE, Membership, is_quorum};
 use nexbridge_types::{GatewaySet, NodeId};
@@ -13,9 +14,26 @@ const POLL_PERIOD: Duration = Duration::from_millis(250);
 /// For an election and a change of the voters.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub fn wait_for_remaining_quorum(id: NodeId, options: &ChangeOptions) -> Result<()> {
+pub fn retire_gateway(id: NodeId, options: &ChangeOptions) -> Result<()> {
     let directory = FleetDirectory::new(&options.connection.fleet);
-    let membership = Membership::new(Authority::open(&directory)?.get_manifest());
+    let mut checked_membership = None;
+    loop {
+        let authority = Authority::open(&directory)?;
+        let membership = Membership::new(authority.get_manifest());
+        // Another command may have changed the gateways during the check, which does not hold the lock.
+        if checked_membership.replace(membership) == Some(membership) {
+            return commit_locked_change(authority, Change::Retire(id), options);
+        }
+        drop(authority);
+        wait_for_remaining_quorum(id, membership, options)?;
+    }
+}
+
+fn wait_for_remaining_quorum(
+    id: NodeId,
+    membership: Membership,
+    options: &ChangeOptions,
+) -> Result<()> {
     let retiring = GatewaySet::from_iter([id]);
     let client = match options.connection.create_client() {
         // The change itself refuses to remove the last gateway.

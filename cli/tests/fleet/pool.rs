@@ -234,3 +234,19 @@ fn published_prices_reach_the_headers() {
         ]
     );
 }
+
+#[test]
+fn simultaneous_retirements_of_two_gateways_keep_the_log() {
+    let fleet = TestFleet::create(SITE_COUNT, "--settlement-interval 6 --period-intervals 1");
+    fleet.run("fleet up");
+    let mut history = Vec::new();
+    (0..3).for_each(|index| extend_history(&fleet, index, &mut history));
+    let processes = ["g0", "g1"].map(|name| {
+        let mut command = fleet.build_command(&format!("fleet retire {name}"));
+        command.spawn().unwrap()
+    });
+    for mut process in processes {
+        assert!(process.wait().unwrap().success());
+    }
+    (0..2).for_each(|_| extend_history(&fleet, 2, &mut history));
+}
