@@ -9,6 +9,8 @@ use std::time::Duration;
 /// A sample stands for at most the usual age of a result plus this much time on each side. Unobserved
 /// delivery counts as zero.
 const SAMPLE_MARGIN_MS: u64 = 2_000;
+/// The vote corrects a provisional time within this long, if enough clocks contradict it.
+const CORRECTION_TIMEOUT: Duration = Duration::from_secs(8);
 /// Bounds the memory while the log issues no headers.
 const MAX_INTERVAL_COUNT: usize = 20_000;
 const WATT_MILLISECONDS_PER_MWH: i128 = 3_600;
@@ -38,6 +40,8 @@ pub(super) struct Delivery {
     is_time_provisional: bool,
     /// How far [`RoundReport::site_clock_time`] is behind the fleet time.
     site_clock_lag_ms: Option<u64>,
+    /// Since when it has been ahead instead.
+    slow_since: Option<Instant>,
     /// The gateways that share the fleet time.
     gateways: GatewaySet,
 }
@@ -56,6 +60,7 @@ impl Delivery {
             reachable_site_count: 0,
             is_time_provisional: false,
             site_clock_lag_ms: None,
+            slow_since: None,
             gateways: GatewaySet::default(),
         }
     }
@@ -70,6 +75,11 @@ impl Delivery {
     fn find_confirmation_lag_ms(&self, book: &Book, manifest: &Manifest) -> Option<u64> {
         if !self.is_time_provisional {
             return Some(0);
+        }
+        // A site without a clock would take such a header as a confirmation of the slow time.
+        let (reported_at, _) = self.clock?;
+        if (self.slow_since).is_some_and(|since| reported_at - since < CORRECTION_TIMEOUT) {
+            return None;
         }
         // If most sites have never run, a wait for their clocks may never end.
         (self.site_clock_lag_ms)
@@ -113,6 +123,9 @@ impl Delivery {
         self.is_time_provisional = report.is_time_provisional;
         self.site_clock_lag_ms =
             (report.site_clock_time).map(|other| time.0.saturating_sub(other.0));
+        let is_slow =
+            (report.site_clock_time).is_some_and(|other| other.0 > time.0 + SAMPLE_MARGIN_MS);
+        self.slow_since = is_slow.then_some(self.slow_since.unwrap_or(now));
         self.gateways = report.gateways;
         let previous_clock = self.clock.replace((now, time));
         if self.commanded_power != report.commanded_power {

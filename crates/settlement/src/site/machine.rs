@@ -350,15 +350,12 @@ impl SiteSettlement {
     }
 
     fn handle_round(&mut self, now: Instant, report: &RoundReport) {
-        self.undated_readings.has_unverified_time |= report.unverified_time.is_some();
-        // The log has reached the interval after its newest header. A new site needs a time for its first receipt.
-        let is_bookable = |time: &FleetTime| match self.uplink.get_newest_interval() {
-            Some(interval) => self.schedule.get_interval(*time) <= interval.saturating_add(1),
-            None => self.is_store_open && !self.is_enrolled,
-        };
-        let time = report
-            .fleet_time
-            .or(report.unverified_time.filter(is_bookable));
+        let header_interval = self.uplink.get_newest_interval();
+        let confirmed_time = report.unverified_time.filter(|time| {
+            let interval = self.schedule.get_interval(*time);
+            (self.undated_readings).confirm_unverified_interval(interval, header_interval)
+        });
+        let time = report.fleet_time.or(confirmed_time);
         self.clock = time.map(|time| Clock(now, time)).or(self.clock);
     }
 
@@ -700,7 +697,7 @@ impl SiteSettlement {
         self.are_replicas_due |= self.replicas.take_expired_deadline(now);
         (self.outputs).extend(std::iter::from_fn(|| self.replicas.poll_output()));
         // Energy that moved earlier would be in no receipt if the disk were lost.
-        let has_time = self.clock.is_some() || self.undated_readings.has_unverified_time;
+        let has_time = self.clock.is_some() || self.undated_readings.has_unverified_time();
         let is_power_held = !has_time || !self.is_enrolled;
         if self.is_power_held.replace(is_power_held) != Some(is_power_held) {
             self.outputs

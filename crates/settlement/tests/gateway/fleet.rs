@@ -40,6 +40,8 @@ pub struct Fleet {
     pub provisional_lead_s: Option<u64>,
     /// Whether the sites' clocks show the true time. Otherwise they were reset.
     pub has_site_clocks: bool,
+    /// If so, how far they are ahead of it.
+    pub site_clock_lead_s: u64,
     /// Each with its sender and receiver.
     messages: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// Everything that any site has ever seen acknowledged.
@@ -112,6 +114,7 @@ impl Fleet {
             datagram_loss_rate: 0.0,
             provisional_lead_s: None,
             has_site_clocks: false,
+            site_clock_lead_s: 0,
             messages: Vec::new(),
             saved: BTreeMap::new(),
         };
@@ -319,7 +322,9 @@ impl Fleet {
                         now.0 / 1000 + self.provisional_lead_s.unwrap_or(0) * 1000,
                     )),
                     is_time_provisional: self.provisional_lead_s.is_some(),
-                    site_clock_time: self.has_site_clocks.then_some(FleetTime(now.0 / 1000)),
+                    site_clock_time: self
+                        .has_site_clocks
+                        .then_some(FleetTime(now.0 / 1000 + self.site_clock_lead_s * 1000)),
                     gateways: self.manifest.parameters.gateways,
                     metered_power: Power(-2_160_000),
                     site_count: SITE_COUNT,

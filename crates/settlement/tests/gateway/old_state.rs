@@ -324,6 +324,19 @@ fn intervals_end_by_the_clocks_of_the_sites_under_a_provisional_time() {
 }
 
 #[test]
+fn headers_wait_briefly_for_the_correction_of_a_time_that_the_sites_show_to_be_slow() {
+    let mut fleet = start_fleet(36);
+    let next_interval = fleet.get_status(0).next_interval;
+    fleet.provisional_lead_s = Some(0);
+    fleet.run_for(INTERVAL_S);
+    (fleet.has_site_clocks, fleet.site_clock_lead_s) = (true, 40);
+    fleet.run_for(6);
+    assert_eq!(fleet.get_status(0).next_interval, next_interval);
+    fleet.run_for(5);
+    assert!(fleet.get_status(0).next_interval > next_interval);
+}
+
+#[test]
 fn fleet_that_has_never_had_most_of_its_sites_saves_under_a_provisional_time() {
     let mut fleet = Fleet::new(34);
     fleet.provisional_lead_s = Some(0);

@@ -38,7 +38,7 @@ pub struct Site {
     pub is_battery_silent: bool,
     pub has_fleet_time: bool,
     /// If set, the wall clock is reset at each start, and the site has only an unverified time that is this far ahead.
-    pub unverified_lead_s: Option<u64>,
+    pub unverified_lead_s: Option<i64>,
 }
 
 impl Site {
@@ -328,7 +328,9 @@ impl Fleet {
         let report = RoundReport {
             fleet_time: (has_fleet_time && lead_s.is_none())
                 .then_some(FleetTime(self.now.0 / 1_000)),
-            unverified_time: lead_s.map(|lead_s| FleetTime(self.now.0 / 1_000 + lead_s * 1_000)),
+            unverified_time: lead_s.map(|lead_s| {
+                FleetTime((self.now.0 / 1_000).saturating_add_signed(lead_s * 1_000))
+            }),
             metered_power: Power(1_500_000),
             site_count: SITE_COUNT as u32,
             ..RoundReport::default()

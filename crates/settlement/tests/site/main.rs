@@ -115,7 +115,7 @@ fn meter_reset_and_crashes_before_a_wiped_site_has_the_time_lose_no_energy() {
 }
 
 /// Site 1 reboots with a reset clock, and runs until 68 s with an unverified time.
-fn run_with_unverified_time(lead_s: u64) -> Fleet {
+fn run_with_unverified_time(lead_s: i64) -> Fleet {
     let mut fleet = Fleet::start();
     fleet.run_until(25.5);
     fleet.sites[1].unverified_lead_s = Some(lead_s);
@@ -140,6 +140,37 @@ fn site_divides_the_energy_of_an_unverified_time_by_the_true_intervals() {
         fleet.assert_billed_once(1);
         assert_eq!(fleet.sites[1].list_billed_wh()[3..8], [1_000; 5]);
     }
+}
+
+#[test]
+fn site_books_nothing_by_a_time_that_continues_from_before_a_blackout() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(25.5);
+    let pool = fleet.pool.take();
+    fleet.sites[1].machine = None;
+    fleet.run_until(59.5);
+    fleet.sites[1].unverified_lead_s = Some(-34);
+    fleet.start_site(1);
+    fleet.run_until(85.0);
+    fleet.sites[1].unverified_lead_s = None;
+    fleet.resume_gateway(pool);
+    fleet.run_until(100.0);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    assert_eq!(fleet.sites[1].list_billed_wh()[3..5], [0; 2]);
+    assert_eq!(fleet.sites[1].list_billed_wh()[7..9], [1_000; 2]);
+}
+
+#[test]
+fn new_site_opens_no_interval_by_a_fast_unverified_time() {
+    let mut fleet = Fleet::new();
+    fleet.sites[1].unverified_lead_s = Some(3_600);
+    (0..SITE_COUNT).for_each(|index| fleet.start_site(index));
+    fleet.run_until(8.0);
+    fleet.sites[1].unverified_lead_s = None;
+    fleet.start_empty_gateway();
+    fleet.run_until(50.0);
+    assert_eq!(fleet.sites[1].list_billed_wh().last(), Some(&1_000));
 }
 
 #[test]
