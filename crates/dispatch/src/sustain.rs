@@ -7,10 +7,23 @@
 //!
 //! Levels are in points above empty for a discharge, and below full for a charge.
 
+use nexbridge_types::Energy;
 use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
 
 /// The share of the energy that is lost when a site takes it from the others and returns it.
 const ROUND_TRIP_LOSS: f64 = 0.1;
+
+/// A site with up to this multiple of the mean capacity has the noise of an average site.
+const MAX_CAPACITY_MULTIPLE: u64 = 4;
+
+/// Returns the site count that scales the privacy noise of a site with `capacity`. The noise of a large site
+/// cannot cancel against that of small ones, so it counts the fleet in sites of its own size. For any
+/// capacities, the total's variance is then at most `MAX_CAPACITY_MULTIPLE` times that of equal sites.
+pub fn compute_noise_site_count(site_count: u32, total_capacity: Energy, capacity: Energy) -> u32 {
+    let max_count = (total_capacity.0.unsigned_abs()).saturating_mul(MAX_CAPACITY_MULTIPLE)
+        / capacity.0.unsigned_abs().max(1);
+    max_count.clamp(1, site_count.max(1).into()) as u32
+}
 
 /// Returns the end level for the capacity-weighted moments of the owners' reserves. It is the common reserve
 /// if there is one. By Cantelli's inequality, at least half of the capacity can always reach it.
@@ -42,5 +55,34 @@ impl Trajectory {
         let meeting_time = (deficit / (mean_speed + self.backward_speed)).min(1.0);
         self.forward_speed.min(mean_speed) * (1.0 - meeting_time)
             - self.backward_speed * meeting_time * (1.0 + ROUND_TRIP_LOSS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn variance_of_the_total_noise_is_bounded_for_any_capacities() {
+        // The variance is relative to that of equal sites. No site of the first two fleets loses noise.
+        for (groups, expected_variance) in [
+            ([(245, 224), (245, 224)], 0.999..1.001),
+            ([(245, 500), (245, 4_000)], 1.604..1.606),
+            ([(1, 100_000), (489, 20)], 1.0..4.0),
+            ([(30, 100_000), (4_000, 20)], 1.0..4.0),
+        ] {
+            let capacities_wh = groups.map(|(count, kwh)| vec![1000 * kwh; count]).concat();
+            let (site_count, total_wh) = (capacities_wh.len() as u32, capacities_wh.iter().sum());
+            let compute_variance = |&capacity_wh: &i64| {
+                let count =
+                    compute_noise_site_count(site_count, Energy(total_wh), Energy(capacity_wh));
+                (capacity_wh as f64 / total_wh as f64).powi(2) * f64::from(count)
+            };
+            let variance: f64 = capacities_wh.iter().map(compute_variance).sum();
+            assert!(
+                expected_variance.contains(&variance),
+                "{variance} for {groups:?}"
+            );
+        }
     }
 }

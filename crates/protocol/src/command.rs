@@ -2,7 +2,9 @@
 
 use crate::flood::Flood;
 use crate::wire::announcement::EpochId;
-use nexbridge_dispatch::{Controller, Lease, LeaseTiming, Offer, OfferRequest, Reservation};
+use nexbridge_dispatch::{
+    Controller, Lease, LeaseTiming, Offer, OfferRequest, Reservation, compute_noise_site_count,
+};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{
@@ -206,7 +208,11 @@ impl Command {
             Some(offer) => controller.add_measurements(now, request, offer),
             None => controller.build_offer(now, request, command),
         };
-        let site_count = parameters.site_count;
+        let site_count = compute_noise_site_count(
+            parameters.site_count,
+            parameters.total_capacity,
+            controller.get_capacity(),
+        );
         controller.write_status_lanes(now, &mut offer, request.unit, id.sequence, site_count);
         offer
     }
