@@ -172,3 +172,10 @@ fn balancing_flow_of_a_large_island_does_not_exceed_the_command() {
         assert!(percent <= 1.0, "over_delivery_percent is {percent}");
     }
 }
+
+/// The site restarts while its battery is silent, and the battery answers just before the deadline.
+#[test]
+#[should_panic(expected = "saved_in_time")]
+fn site_that_restarts_in_a_battery_outage_saves_in_time() {
+    assert_rule_holds_in_campaign(Campaign::Settlement, &[8_500_228], "saved_in_time");
+}
