@@ -26,3 +26,6 @@ the site's links are slower than mobile ones, the site takes it as its ramp dela
 **Open.** A delay of 50 to 250 ms is as long as an ordinary path of a larger mesh. Allowing for it everywhere would cut the budget of the reference
 fleet to a third (reasoned), and miss the balance deadline. `known_issue_site_that_restarts_behind_a_slightly_slow_downlink` shows it.
 If half of the sites restart behind one delay, the latency covers it, so they skip step 2 and their return can exceed the command for seconds.
+
+**Changed test.** The privacy audit's hostile neighbor claims ever older epochs, so its target now left service and mixed no input, and the control failed.
+It now states the largest latency and skips instances without capacity, which keeps the target's input in reach. The pass criteria are unchanged.

@@ -116,8 +116,9 @@ impl HostileNeighbor {
             initiator: NodeId(0),
             unit_exponent: unit.exponent,
             time: None,
-            latency_ms: 4_000,
-            duration_ms: 4_000,
+            // The target stays in service while the claimed age is under half of the latency.
+            latency_ms: 30_000,
+            duration_ms: 30_000,
             basis: Basis::Lease(AnnouncedLease {
                 result,
                 start_ms: 0,
@@ -192,8 +193,11 @@ impl HostileNeighbor {
             return;
         };
         self.instance = Some((frame.instance_id, exchange_count));
-        if (self.mixed_percent).is_none_or(|(best_count, _)| exchange_count >= best_count) {
-            let mass = self.decoder.decode_mass(&lanes);
+        let mass = self.decoder.decode_mass(&lanes);
+        // A target that distrusts the claimed age leaves service, and then mixes no input.
+        if mass.capacity_wh > 0.0
+            && (self.mixed_percent).is_none_or(|(best_count, _)| exchange_count >= best_count)
+        {
             self.mixed_percent = Some((exchange_count, 100.0 * mass.stored_wh / mass.capacity_wh));
         }
     }
