@@ -12,6 +12,7 @@ pub struct FleetKeys {
     pub schedule: Schedule,
     /// Every key that each site and gateway has had.
     pub keys: BTreeMap<NodeId, Vec<SignerKey>>,
+    pub(crate) removed_sites: BTreeSet<NodeId>,
     /// They were removed, and the manifest does not record that they filed a final receipt.
     pub(crate) forcibly_removed_sites: BTreeSet<NodeId>,
     /// The intervals in which each site can have filed receipts, as far as the manifest dates that.
@@ -36,6 +37,9 @@ impl FleetKeys {
     pub fn from_manifest(manifest: &Manifest) -> Self {
         let former = manifest.former_members.iter().map(|former| &former.member);
         Self {
+            removed_sites: (former.clone().map(|member| member.id))
+                .filter(|id| manifest.find_member(*id).is_none())
+                .collect(),
             forcibly_removed_sites: manifest
                 .iterate_forced_removals()
                 .map(|(id, _)| id)
@@ -63,6 +67,7 @@ impl FleetKeys {
             fleet_id: parameters.fleet_id,
             schedule: Schedule::new(parameters),
             keys,
+            removed_sites: BTreeSet::new(),
             forcibly_removed_sites: BTreeSet::new(),
             membership_intervals: BTreeMap::new(),
             gateway_history: vec![GatewayKeys::new(parameters)],

@@ -80,6 +80,12 @@ impl Defect {
         }
     }
 
+    /// Whether the position ends before the period does.
+    pub fn is_statement_partial(self) -> bool {
+        self.get_status() == Status::Provisional
+            && !matches!(self, Self::ExtendedReading(_) | Self::UndatedRemoval(_))
+    }
+
     /// Whether the member's amount is zero.
     pub fn is_amount_withheld(self, is_forced: bool) -> bool {
         match self.get_status() {

@@ -222,6 +222,14 @@ pub(super) fn build_closing(
         let owed_picos =
             accounts.map(|account| account.compute_max_owed(is_forced && !is_held_back));
         line.max_owed = Cents::from_picos((owed_picos.sum::<i128>() + unbilled_picos).max(0));
+        let lacks_statement = defects[index].is_some_and(Defect::is_statement_partial);
+        if lacks_statement
+            && previous != Cents::ZERO
+            && previous_amount.is_complete
+            && previous_amount.scope == Some(scope)
+        {
+            line.max_owed = Cents::ZERO;
+        }
         if let Some(defect) = defects[index] {
             if !matches!(defect, Defect::Behind(_)) {
                 line.status = defect.get_status();
@@ -236,7 +244,7 @@ pub(super) fn build_closing(
     pool.position = -sum_lines(|line| line.position + line.pool_share);
     pool.operator_share = options.operator_payment - sum_lines(|line| line.operator_share);
     pool.set_totals(Cents::ZERO);
-    if !is_pool_shared || pool.amount != Cents::ZERO {
+    if !is_pool_shared || pool.amount != Cents::ZERO || pool.position != Cents::ZERO {
         closing.lines.push(pool);
     }
     closing

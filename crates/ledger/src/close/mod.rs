@@ -22,7 +22,7 @@ pub use enrollment::list_unproven_joiners;
 pub use evidence::Evidence;
 pub use invoice::Invoice;
 pub use lines::{CloseOptions, Closing, Line, Status};
-pub use previous::{PreviousAmount, read_previous_amounts};
+pub use previous::{PreviousAmount, PreviousError, read_previous_amounts};
 pub use scope::Scope;
 
 use crate::migration::MigrationState;

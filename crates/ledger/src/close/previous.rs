@@ -6,7 +6,15 @@ use nexbridge_tables::table::{Columns, read_columns};
 use nexbridge_tables::{FileError, MAX_SITE_COUNT};
 use nexbridge_types::NodeId;
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum PreviousError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("{path}: rows are missing, because `position` and `pool_share` sum to {1} instead of 0; to state other payments, delete the column `scope`", path = .0.display())]
+    Incomplete(PathBuf, Cents),
+}
 
 /// What an earlier close has settled with one member.
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,18 +27,20 @@ pub struct PreviousAmount {
     pub scope: Option<Scope>,
     /// Whether `position` lacks the end of a period of `scope`.
     pub is_partial: bool,
+    /// Whether `position` rests on a statement of all of `scope`.
+    pub is_complete: bool,
 }
 
-pub fn read_previous_amounts(path: &Path) -> Result<BTreeMap<NodeId, PreviousAmount>, FileError> {
+pub fn read_previous_amounts(
+    path: &Path,
+) -> Result<BTreeMap<NodeId, PreviousAmount>, PreviousError> {
     let mut amounts = BTreeMap::new();
+    let (mut balance, mut has_scope) = (Cents::ZERO, false);
     let columns = Columns {
         required: &["site_id", "amount"],
         optional: &["position", "pool_share", "scope", "status", "max_owed"],
     };
     read_columns(path, columns, MAX_SITE_COUNT + 1, |row| {
-        if row.get_text("site_id").eq_ignore_ascii_case("pool") {
-            return Ok(());
-        }
         let range = -Cents::MAX_CURRENCY_UNITS..=Cents::MAX_CURRENCY_UNITS;
         let to_cents = |units| Cents::from_currency_units(units).expect("the amount is in range");
         let parse_scope = |text| {
@@ -39,11 +49,15 @@ pub fn read_previous_amounts(path: &Path) -> Result<BTreeMap<NodeId, PreviousAmo
         };
         let scope_text = Some(row.get_text("scope")).filter(|text| !text.is_empty());
         let scope = scope_text.map(parse_scope).transpose()?;
-        let may_owe = (row.get_optional_number("max_owed", 0.0..=f64::MAX)?) > Some(0.0);
+        let max_owed = row.get_optional_number("max_owed", 0.0..=f64::MAX)?;
+        let is_open = scope.is_some_and(|scope| scope.is_open);
         let amount = PreviousAmount {
             scope,
-            is_partial: scope.is_some_and(|scope| scope.is_open || scope.is_partial)
-                || (may_owe && row.get_text("status").eq_ignore_ascii_case("provisional")),
+            is_partial: is_open
+                || scope.is_some_and(|scope| scope.is_partial)
+                || (max_owed > Some(0.0)
+                    && row.get_text("status").eq_ignore_ascii_case("provisional")),
+            is_complete: scope.is_some() && !is_open && max_owed == Some(0.0),
             total: to_cents(row.get_number("amount", range.clone())?),
             position: row
                 .get_optional_number("position", range.clone())?
@@ -51,10 +65,23 @@ pub fn read_previous_amounts(path: &Path) -> Result<BTreeMap<NodeId, PreviousAmo
             pool_share: (row.get_optional_number("pool_share", range)?)
                 .map_or(Cents::ZERO, to_cents),
         };
+        let is_pool = row.get_text("site_id").eq_ignore_ascii_case("pool");
+        if amount.scope.is_some() {
+            balance += amount.position.unwrap_or_default() + amount.pool_share;
+        } else if has_scope {
+            return Err(row.reject_value("scope", "is missing, so the file is truncated"));
+        }
+        has_scope = amount.scope.is_some();
+        if is_pool {
+            return Ok(());
+        }
         match amounts.insert(row.get_site_id("site_id")?, amount) {
             Some(_) => Err(row.reject_value("site_id", "occurs twice")),
             None => Ok(()),
         }
     })?;
+    if balance != Cents::ZERO {
+        return Err(PreviousError::Incomplete(path.to_owned(), balance));
+    }
     Ok(amounts)
 }

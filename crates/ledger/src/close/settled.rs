@@ -34,7 +34,10 @@ pub(super) fn find_adjustment(
         if previous.position == Some(Cents::from_picos(covered_picos)) {
             return Ok(None);
         }
-        if (account.defect).is_some_and(|defect| defect.is_amount_withheld(false)) {
+        if (account.defect).is_some_and(|defect| {
+            defect.is_amount_withheld(false)
+                || (previous.is_complete && defect.is_statement_partial())
+        }) {
             unstated_parts.push((part_index, part));
         }
     }

@@ -71,9 +71,12 @@ fn check_succession(last: &CheckedReceipt, next: &CheckedReceipt) -> Result<(), 
 }
 
 /// Returns the interval after the newest saved receipt, unless that is a retiring site's last.
-pub(super) fn find_unsaved_interval(chain: &Chain) -> Option<Interval> {
+/// `is_retired` says that the gateways have saved a final receipt, whose acknowledgement the removed site may have missed.
+pub(super) fn find_unsaved_interval(chain: &Chain, is_retired: bool) -> Option<Interval> {
     for checked in chain.values().rev() {
-        let checked = checked.as_ref()?;
+        let checked = checked
+            .as_ref()
+            .filter(|checked| !(is_retired && checked.is_final))?;
         if let Some(acknowledgement) = checked.acknowledgement {
             return (!checked.is_final).then_some(acknowledgement.next_interval);
         }

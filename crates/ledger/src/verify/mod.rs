@@ -117,7 +117,8 @@ impl<'a> Audit<'a> {
             }
             if self.has_ended
                 && !self.keys.forcibly_removed_sites.contains(&site)
-                && let Some(interval) = find_unsaved_interval(chain)
+                && let Some(interval) =
+                    find_unsaved_interval(chain, self.keys.removed_sites.contains(&site))
                 && interval <= *self.intervals.end()
             {
                 problems.push(format!(

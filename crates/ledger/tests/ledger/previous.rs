@@ -161,3 +161,37 @@ fn member_without_a_part_in_the_period_returns_its_previous_amount() {
         (Some(NodeId(4)), Cents(-100))
     );
 }
+
+#[test]
+fn older_file_does_not_reverse_a_complete_amount_in_a_forced_close() {
+    let mut books = build_example(|_, _| {});
+    let mut closing = close_with_gateways(&books, &[], 0, &build_options());
+    books.entries[0].pop();
+    let paths = write_statements(&books, &[0]);
+    for options in [
+        build_options(),
+        build_forced_options(),
+        build_forced_options(),
+    ] {
+        closing = close_with_gateways(&books, &paths, 0, &add_previous(&books, &closing, options));
+        assert_eq!(list_cents(&closing, |line| line.amount)[..4], EXACT_CENTS);
+    }
+}
+
+#[test]
+fn truncated_output_is_refused() {
+    let books = build_example(|_, _| {});
+    let mut bytes = Vec::new();
+    write_rows(
+        &close_with_gateways(&books, &[], 0, &build_options()).lines,
+        Format::Csv,
+        &mut bytes,
+    )
+    .unwrap();
+    let path = books.directory.path().join("previous.csv");
+    let line_ends = Vec::from_iter((0..bytes.len()).filter(|index| bytes[*index] == b'\n'));
+    for length in line_ends[1]..line_ends[4] {
+        std::fs::write(&path, &bytes[..length]).unwrap();
+        assert!(read_previous_amounts(&path).is_err(), "length = {length}");
+    }
+}

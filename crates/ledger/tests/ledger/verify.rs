@@ -7,6 +7,7 @@ use nexbridge_ledger::export::{
 use nexbridge_ledger::verify::Audit;
 use nexbridge_ledger::{Findings, FleetKeys};
 use nexbridge_settlement::Counterparty;
+use nexbridge_types::manifest::{RevisionKind, RevisionRecord};
 use nexbridge_types::{NodeId, SecretKey};
 use std::fs::{self, File};
 use std::ops::RangeInclusive;
@@ -273,14 +274,24 @@ fn node_manifest_verifies_receipts_from_before_a_gateway_rekey() {
     );
 }
 
-/// A known issue: the gateways have saved that receipt and the close pays it, but a removed site cannot connect.
+/// The gateways have saved that receipt, but a removed site cannot connect.
 #[test]
-#[should_panic(expected = "the final receipt stays pending")]
 fn site_that_is_removed_before_it_stores_its_final_acknowledgement_verifies() {
     let mut books = build_example(|index, clearing| {
         clearing.final_sites.extend((index == 1).then_some(0));
     });
     books.entries[0].last_mut().unwrap().acknowledgement = None;
+    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+    assert_eq!(
+        list_problems(&books, &keys, 0),
+        ["site 0: the receipts from interval 1 on are missing or not saved"]
+    );
+    crate::close::remove_member(&mut books, 0);
+    books.fleet.manifest.revisions.push(RevisionRecord {
+        revision: 2,
+        time: Default::default(),
+        kind: RevisionKind::CompletedRetirement,
+    });
     let keys = FleetKeys::from_manifest(&books.fleet.manifest);
     assert_eq!(
         list_problems(&books, &keys, 0),
