@@ -125,12 +125,12 @@ pub fn restore_site(backup_directory: &Path, data_directory: &Path) -> Result<No
         &serde_json::to_vec(&identity)?,
         0o600,
     )?;
-    // The directory's own limits are newer, and only `site resume` ends a drain.
-    if data_directory.join(settings::FILE_NAME).try_exists()?
-        && let Ok(own) = OwnerSettings::load(data_directory)
-    {
+    // Limits that the owner has set in this directory are newer, and only `site resume` ends a drain.
+    if let Ok(own) = OwnerSettings::load(data_directory) {
         let is_drained = settings.is_drained || own.is_drained;
-        settings = own;
+        if own.to_limits() != OwnerSettings::default().to_limits() {
+            settings = own;
+        }
         settings.is_drained = is_drained;
     }
     copy_secrets(backup_directory, data_directory)?;
@@ -161,6 +161,10 @@ mod tests {
         let mut settings = OwnerSettings::default();
         settings.min_charge_percent = 10.0;
         settings.store(backup.path()).unwrap();
+        // A drain stores the default limits, which the owner has not chosen.
+        let mut drained = OwnerSettings::default();
+        drained.is_drained = true;
+        drained.store(data.path()).unwrap();
         for expected_percent in [10.0, 30.0] {
             restore_site(backup.path(), data.path()).unwrap();
             settings = OwnerSettings::load(data.path()).unwrap();

@@ -123,7 +123,7 @@ impl OwnerSettings {
         Ok(self.to_limits().validate()?)
     }
 
-    fn to_limits(self) -> OwnerLimits {
+    pub(crate) fn to_limits(self) -> OwnerLimits {
         OwnerLimits {
             min_charge_percent: self.min_charge_percent,
             max_charge_percent: self.max_charge_percent,

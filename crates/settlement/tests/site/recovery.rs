@@ -498,6 +498,11 @@ fn emptied_site_states_from_which_interval_it_has_continued_its_receipts() {
     let start = fleet.sites[1].list_statements().pop().unwrap().chain_start;
     let intervals = start.map(|start| start.first_interval..start.filing_interval);
     assert_eq!(intervals, Some(2..5));
+    // Without a rebuild, a later loss need not cover that range.
+    fleet.wipe_site(1);
+    fleet.run_until(87.0);
+    let start = fleet.sites[1].list_statements().pop().unwrap().chain_start;
+    assert_eq!(start.map(|start| start.first_interval), Some(7));
 }
 
 #[test]
