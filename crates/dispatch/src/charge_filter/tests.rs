@@ -241,6 +241,14 @@ fn count_latched_seconds(
 
 /// During the discharge, the readings equal those of a battery with two wrong signs.
 #[test]
+#[should_panic(expected = "the battery is latched")]
+fn known_issue_unmetered_charging_from_the_start() {
+    let mut bench = Bench::new(0.9, f64::round);
+    let latched_s = count_latched_seconds(&mut bench, 200, RATING_W / 2.0, 0.1);
+    assert_eq!(latched_s, 0, "the battery is latched");
+}
+
+#[test]
 fn unmetered_charging_from_the_start_ends_its_latch() {
     for has_restart in [false, true] {
         let mut bench = Bench::new(0.9, f64::round);

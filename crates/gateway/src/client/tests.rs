@@ -10,7 +10,7 @@ use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest};
 use nexbridge_node::read_clock;
 use nexbridge_types::{GatewaySet, Instant, Power};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 const LIFETIME: Duration = Duration::from_secs(20);
 /// The manifest of the scripted refusals has two gateways more than the client's.
@@ -359,19 +359,19 @@ fn command_at_a_minority_gateway_ends_a_hold_unless_its_key_has_been_removed() {
             superseding_key: Some(key.into()),
             ..build_refusal(code, u64::MAX / 2)
         });
-        // The majority takes the command, and is unavailable for its renewal.
-        let request_count = Arc::new(AtomicU64::new(0));
-        let accept_once = post(
-            async move || match request_count.fetch_add(1, Ordering::Relaxed) {
-                0 => Ok(Json(build_acknowledgement(0, true))),
-                _ => Err(Refusal::new(RefusalCode::Unavailable, "scripted")),
-            },
-        );
-        let routers = [refuse, accept_once]
-            .map(|handler| axum::Router::new().route("/v1/setpoints", handler));
+        // The majority takes every attempt of the command, and is unavailable for its renewal.
+        let is_available = Arc::new(AtomicBool::new(true));
+        let is_accepting = is_available.clone();
+        let accept = post(async move || match is_accepting.load(Ordering::Relaxed) {
+            true => Ok(Json(build_acknowledgement(0, true))),
+            false => Err(Refusal::new(RefusalCode::Unavailable, "scripted")),
+        });
+        let routers =
+            [refuse, accept].map(|handler| axum::Router::new().route("/v1/setpoints", handler));
         let operator = start_routers(&runtime, routers.into_iter());
         let mut submission = operator.submit_setpoint(Power(3), LIFETIME);
         submission.wait_for_all_replies();
+        is_available.store(false, Ordering::Relaxed);
         let receipt = submission.renew_setpoint(LIFETIME).wait_for_all_replies();
         assert_eq!(receipt.find_hold_end(), expected_end, "{receipt:?}");
     }
