@@ -329,3 +329,52 @@ fn rows_that_a_fast_clock_has_dated_block_and_delete_no_measurement() {
         );
     }
 }
+
+/// Stores 3,000 delivered seconds, overwrites the page of `power` that `clause` selects, and stores one more.
+fn continue_damaged_history(clause: &str) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let append_statuses = |range_s: Range<u64>| {
+        let records = range_s.map(|time_s| build_status(START_MS + time_s * 1000, 5, Some(5)));
+        let mut writer = HistoryWriter::open(directory.path()).unwrap();
+        writer.append_records(&Vec::from_iter(records)).unwrap();
+    };
+    append_statuses(0..3_000);
+    let path = directory.path().join(FILE_NAME);
+    let query = format!("SELECT pgoffset, pgsize FROM dbstat WHERE name = 'power' {clause}");
+    let (offset, length): (u32, u32) = (Connection::open(&path).unwrap())
+        .query_row(&query, [], |row| row.try_into())
+        .unwrap();
+    let mut content = std::fs::read(&path).unwrap();
+    content[offset as usize..][..length as usize].fill(0);
+    std::fs::write(&path, content).unwrap();
+    append_statuses(3_000..3_001);
+    directory
+}
+
+#[test]
+#[should_panic(expected = "the score counts seconds twice")]
+fn known_issue_repair_counts_the_lost_seconds_twice() {
+    let directory = continue_damaged_history("ORDER BY path DESC");
+    let scores = HistoryReader::new(directory.path()).read_scores(1).unwrap();
+    assert_eq!(
+        scores[0].recorded_s, 3_001,
+        "the score counts seconds twice"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the export fails")]
+fn known_issue_damaged_middle_page_blocks_the_export() {
+    let directory = continue_damaged_history("ORDER BY path LIMIT 1 OFFSET 3");
+    let reader = HistoryReader::new(directory.path());
+    let page = reader.export_page(HistoryTable::Power, &(0..i64::MAX), None);
+    assert!(page.is_ok(), "the export fails");
+}
+
+#[test]
+#[should_panic(expected = "intact rows are not copied")]
+fn known_issue_damaged_root_page_costs_the_whole_table() {
+    let directory = continue_damaged_history("AND path = '/'");
+    let line_count = export_table(directory.path(), HistoryTable::Power).len();
+    assert_eq!(line_count, 3_002, "intact rows are not copied");
+}
