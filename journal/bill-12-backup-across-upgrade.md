@@ -25,30 +25,24 @@ Tests: `backup_from_before_the_last_old_record_is_not_paid_as_complete`,
 `balance_that_a_start_without_the_old_ledger_has_omitted_is_paid`,
 `site_that_has_migrated_from_an_old_backup_is_disputed`.
 
+## Recovery
+
+Naming the loss did not undo it, although the neighbors hold the records, and the site's statements in sealed form. A first design made the opening receipt wait for
+every neighbor, so one absent site would have idled another. This one changes nothing in the start of a site:
+
+1. A site with old tables offers each neighbor its newest copies at the start of a session. A ledger that is not behind an offer is never written.
+2. The owner fetches 32 intervals at a time. It appends only statements that it has sealed and that follow its last, and records that it has signed and that extend
+   their hash chain. Sealed third copies restore the links with former neighbors, and a sealed key ring the time before a change of key.
+3. `migration.rs` compares the result with the opening receipt. If that was filed from the old backup, the first receipt has billed the energy since then again, and
+   without a share. The member's file states the difference, as for a start on an empty directory, and the close pays it.
+
+A partial result is never paid: it is `INCOMPLETE` while a record has no statement, or a statement has a flow that an absent neighbor may have recorded.
+
+Tests, on real processes and the data of the 0.1.0 binary: `restored_site_regains_its_records_of_release_0_1_0` and
+`emptied_site_regains_its_records_of_release_0_1_0`. Both compare a final close with the meters.
+
 ## Cost
 
-Still open: the site does not fetch the lost records from its neighbors, which would take the replication protocol of
-0.1.0. I did not build that. `restored_site_regains_its_records_of_release_0_1_0` is expected to fail.
-
-The records themselves are not lost: each neighbor has its copy, and exports it. Fetching them would not complete the bill, because the site's share since
-the backup is only in its statements of 0.1.0, which the neighbors hold encrypted under that release's key ring. The site would have to restore those, rebuild
-that release's summary and hold its opening receipt until every neighbor has answered. A second session judged that riskier than a close that names the member.
-
-## What a recovery needs
-
-A third session measured the fixture, and wrote no recovery. It is possible, so this is an open bug and no limit.
-
-- The backup of site 1 lacks 30 records and the statements of intervals 4 to 12. The counterparties hold all 30 in `entries`, with both signatures.
-  Three of its four neighbors hold all of those statements in `backups`, sealed with a key that the site's secret gives.
-- Fetching the records alone is wrong. The opening balance is the statements' position minus the saved records. Records that arrive after the opening
-  receipt would be paid twice: in the old month, and in the energy since the backup's registers.
-
-So a site whose ledger has the table of a restore, old tables and no opening receipt would have to:
-
-1. Ask each neighbor of the summary's `links` for its rows of `entries` with this site, its rows of `backups` for this site, and the sealed key ring.
-2. Check each record's signatures and hash chain, and open the statements.
-3. Apply both to the summary as `Book::write_record` and `Book::write_statement` of 0.1.0 did, in one transaction, and derive the migration again.
-4. File no opening receipt, and so move no power, until every such neighbor has answered or left.
-
-If the opening receipt exists, the same steps apply without the wait, and the result counts only if `MigrationState` becomes `Complete`.
-Step 3 makes this release a writer of the old format, and step 4 changes the start of a site. Neither could be reviewed by a tester before the release.
+This release now appends to the old tables, and an upgraded site sends one more message per link and session.
+If the opening receipt differs from the recovered records, `ledger verify` and the statement keep saying so, although the close is right.
+The copies open only with the key that the site had at the upgrade. The copies that a site held for its neighbors are not restored.

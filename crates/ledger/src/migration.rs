@@ -1,6 +1,6 @@
 //! Whether a ledger's records of release 0.1.0 are those that its opening receipt has taken over.
 //!
-//! The gateways return the receipt after a lost disk, but nothing returns those records.
+//! After a lost disk the gateways return the receipt, and the neighbors those records, each at their own pace.
 
 use crate::database::LedgerReader;
 use crate::error::LedgerError;
@@ -14,7 +14,7 @@ pub enum MigrationState {
     /// The ledger has no such records, and the receipt has taken none over.
     Empty,
     Complete,
-    /// The receipt was filed without the records. The amount is what it would have taken over.
+    /// The receipt was filed without some of the records. The amount is what they would have changed.
     Omitted(Amount),
     /// The ledger lacks records that the receipt has taken over, or the difference is unknown.
     Incomplete,
@@ -40,20 +40,43 @@ impl MigrationState {
                 Self::Empty
             });
         };
-        let metered = sample.registers - migration.last_sample.registers;
+        let (mut is_recovered, mut may_lack_records) = (false, false);
+        if let Some(peers) = reader.read_recovered_peers()? {
+            let history =
+                (reader.read_v1_view(&(0..=Interval::MAX))?).expect("the snapshot has not changed");
+            if history.lacks_statements() {
+                return Ok(Self::Incomplete);
+            }
+            (is_recovered, may_lack_records) = (true, history.may_lack_records(&peers));
+        }
         if sample.time == migration.last_sample.time
             && balance.energy_mwh == migration.balance.energy_mwh
         {
             return Ok(Self::Complete);
         }
-        let is_metered_known = metered.discharged_wh >= 0 && metered.charged_wh >= 0;
+        // Positive if no receipt bills this energy, and negative if the first one bills it a second time.
+        let metered = sample.registers - migration.last_sample.registers;
+        let is_metered_known = if has_taken_over {
+            let billed = (first_entries.iter()).find_map(|opened| opened.statement.metered.first());
+            let repeated = Registers::default() - metered;
+            is_recovered
+                && sample.time <= migration.last_sample.time
+                && is_increase(repeated)
+                && is_increase(billed.copied().unwrap_or_default() - repeated)
+        } else {
+            is_increase(metered)
+        };
         Ok(match first_header {
-            Some(header) if !has_taken_over && is_metered_known => {
-                Self::Omitted(migration.balance + header.compute_position(0, metered).amount)
-            }
+            Some(header) if is_metered_known && !may_lack_records => Self::Omitted(
+                migration.balance - balance + header.compute_position(0, metered).amount,
+            ),
             _ => Self::Incomplete,
         })
     }
+}
+
+fn is_increase(registers: Registers) -> bool {
+    registers.discharged_wh >= 0 && registers.charged_wh >= 0
 }
 
 /// Returns why the ledger's records of `intervals` do not sum to the site's position, if that is so.
@@ -72,10 +95,10 @@ pub fn find_migration_problem(
     Ok(match MigrationState::read(reader, &opening)? {
         MigrationState::Empty | MigrationState::Complete => None,
         MigrationState::Omitted(_) => Some(
-            "the opening receipt omits the balance of release 0.1.0, which only `ledger sign` states",
+            "the opening receipt was filed without some records of release 0.1.0, whose balance only `ledger sign` states",
         ),
         MigrationState::Incomplete => Some(
-            "the records of release 0.1.0 do not end where the opening receipt starts; restore a later backup",
+            "the records of release 0.1.0 do not end where the opening receipt starts; run the site until its neighbors have returned them, or restore a later backup",
         ),
     })
 }

@@ -2,7 +2,7 @@
 
 use super::release_0_1_0::{VERIFY_ALL, assert_output};
 use super::subtract_shares;
-use crate::harness::{TestFleet, assert_contains};
+use crate::harness::{TestFleet, assert_contains, wait_until};
 use nexbridge_fleet::host::Program;
 use nexbridge_fleet::{Role, read_manifest, read_secret_key, write_manifest, write_node_manifest};
 use nexbridge_types::Signed;
@@ -116,20 +116,81 @@ fn migrated_fleet_bills_every_metered_watt_hour_once() {
     assert_contains(&fleet.run(VERIFY_ALL), &["their sum: 0 Wh, problems: 0"]);
 }
 
-/// Only the neighbors have those records, and no message returns them.
+/// Returns each site's amount under the share rule, from the meters and its shares under release 0.1.0.
+fn compute_expected_amounts(fleet: &TestFleet) -> Vec<f64> {
+    let subtract_old_share = |(site, [discharged_kwh, charged_kwh]): (usize, [f64; 2])| {
+        let bytes = fs::read(fleet.get_path(&format!("expected/{site}-statement.json"))).unwrap();
+        let statement: Value = serde_json::from_slice(&bytes).unwrap();
+        discharged_kwh - charged_kwh - statement["fair_share_wh"].as_f64().unwrap() / 1e3
+    };
+    let energies_kwh = Vec::from_iter(
+        fleet
+            .read_meters()
+            .into_iter()
+            .enumerate()
+            .map(subtract_old_share),
+    );
+    Vec::from_iter(
+        subtract_shares(&energies_kwh, &WEIGHTS_KWH)
+            .iter()
+            .map(|kwh| kwh * TARIFF),
+    )
+}
+
+/// Waits until the site exports every record that it had saved under release 0.1.0.
+#[track_caller]
+fn wait_for_old_records(fleet: &TestFleet, site: u32) {
+    let path = fleet.get_path(&format!("expected/{site}-records.csv"));
+    let expected = fs::read_to_string(path).unwrap();
+    let arguments = format!("ledger export --data fleet/data/{site} --content v1-records");
+    wait_until("the site has regained its records of release 0.1.0", || {
+        let records = fleet.read_output(&arguments);
+        (expected.lines().filter(|line| line.ends_with(",true"))).all(|line| records.contains(line))
+    });
+}
+
+#[track_caller]
+fn assert_close_follows_meters(fleet: &TestFleet) {
+    fleet.idle_sites(&SITES);
+    fleet.sign_statements("recovered", &SITES);
+    let close = fleet.close_ended_period("--with-gateways recovered");
+    close.assert_amounts(&compute_expected_amounts(fleet));
+}
+
+/// The opening receipt follows the backup, so the first receipt bills the energy since then again.
 #[test]
-#[should_panic(expected = "the restored site lacks records of release 0.1.0")]
 fn restored_site_regains_its_records_of_release_0_1_0() {
     let fleet = TestFleet::extract_release_0_1_0();
-    fleet.run("fleet upgrade");
+    fleet.run("fleet upgrade --throughput-price-per-kwh 0");
     adapt_to_this_host(&fleet);
     fleet.run("site restore --data fleet/data/1 backup-1");
     fleet.run("fleet up");
     fleet.wait_for_new_interval(&[1]);
-    let records = fleet.read_output("ledger export --data fleet/data/1 --content v1-records");
-    let expected = fs::read_to_string(fleet.get_path("expected/1-records.csv")).unwrap();
-    assert!(
-        records == expected,
-        "the restored site lacks records of release 0.1.0"
+    assert_output(
+        &fleet,
+        "ledger export --data fleet/data/1 --content v1-records",
+        "expected/1-records.csv",
     );
+    assert_close_follows_meters(&fleet);
+}
+
+/// Site 2 has changed its key under that release.
+#[test]
+fn emptied_site_regains_its_records_of_release_0_1_0() {
+    let fleet = TestFleet::extract_release_0_1_0();
+    fleet.run("fleet upgrade --throughput-price-per-kwh 0");
+    adapt_to_this_host(&fleet);
+    fleet.run("fleet up");
+    fleet.wait_for_new_interval(&SITES);
+    fleet.run("fleet down");
+    for suffix in ["", "-wal", "-shm"] {
+        let path = fleet.get_path(&format!("fleet/data/2/ledger.sqlite{suffix}"));
+        if path.exists() {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    fleet.run("fleet up");
+    fleet.wait_for_new_interval(&SITES);
+    wait_for_old_records(&fleet, 2);
+    assert_close_follows_meters(&fleet);
 }

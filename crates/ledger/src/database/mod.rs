@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
-/// Version 1 has the tables that [`v1`] reads. Later ones add [`SCHEMA`] and never change those.
+/// Version 1 has the tables that [`v1`] reads. Later ones add [`SCHEMA`], and only append lost rows to those.
 /// Version 2 lacks `replicas`. From version 3 on, `application_id` repeats the number, so that a
 /// damaged one is not taken for a later one.
 const SCHEMA_VERSION: i32 = 3;

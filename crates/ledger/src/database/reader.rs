@@ -7,6 +7,7 @@ use crate::v1;
 use nexbridge_settlement::{Entry, Interval, MAX_RECEIPT_INTERVAL_COUNT, StatementKey};
 use nexbridge_types::keys::SignerKey;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -197,6 +198,11 @@ impl LedgerReader {
         let view =
             summary.map(|summary| v1::LedgerView::read(&self.connection, summary, intervals));
         view.transpose().map_err(|kind| kind.with_path(&self.path))
+    }
+
+    /// Returns the neighbors that have returned all their records of release 0.1.0, or `None` if the site has fetched none.
+    pub(crate) fn read_recovered_peers(&self) -> Result<Option<BTreeSet<u32>>, LedgerError> {
+        self.query(v1::recovery::read_complete_peers)
     }
 
     /// Checks the structure of every page. Values are checked when they are read.

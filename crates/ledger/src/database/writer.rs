@@ -7,8 +7,10 @@ use super::{
 };
 use crate::error::ErrorKind;
 use crate::receipts::get_billed_interval;
+use crate::v1::recovery::{Event, Message, Recovery};
 use nexbridge_settlement::store::{Gap, MAX_GAP_COUNT, StoreRequest, StoreResponse, StoredState};
 use nexbridge_settlement::{Entry, Price, encode};
+use nexbridge_types::NodeId;
 use rusqlite::{Connection, params};
 use std::fs::File;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -83,6 +85,22 @@ impl LedgerWriter {
         state.is_restored = contents.is_restored;
         writer.connection = Some(connection);
         Ok((writer, state))
+    }
+
+    /// Returns the payload of the answer to `peer`.
+    pub(crate) fn handle_recovery_event(
+        &mut self,
+        recovery: &mut Recovery,
+        peer: NodeId,
+        event: &Event,
+    ) -> Result<Option<Vec<u8>>, ErrorKind> {
+        if self.stored_owner.is_none() && matches!(event, Event::Message(Message::Offer(_))) {
+            self.execute_request(&StoreRequest::default())?;
+        }
+        match &mut self.connection {
+            Some(connection) => recovery.handle_event(connection, peer, event),
+            None => Ok(None),
+        }
     }
 
     /// Commits with one fsync. After an error the same request may be repeated.

@@ -1,9 +1,12 @@
 //! The thread that drives the settlement state machine.
 
 use super::WaitForDispatch;
-use nexbridge_settlement::store::{StoreRequest, StoreResponse};
+use super::store::Job;
+use crate::v1::recovery;
+use nexbridge_settlement::store::StoreResponse;
 use nexbridge_settlement::{Interval, SiteSettlement};
-use nexbridge_types::{Instant, Service, ServiceEvent, ServiceOutput};
+use nexbridge_types::{Instant, NodeId, Service, ServiceEvent, ServiceOutput};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
@@ -38,6 +41,8 @@ impl TimedEvent {
 pub(super) enum Input {
     Event(Box<TimedEvent>),
     Stored(Box<StoreResponse>),
+    /// A job of the recovery has ended, with this answer.
+    Recovered(Option<Box<ServiceOutput>>),
     Stop,
 }
 
@@ -47,7 +52,7 @@ pub(super) struct MachineThread {
     /// The `Instant` before which periodic events do not unpark this thread.
     pub deferral_deadline: Arc<AtomicU64>,
     pub outputs: Sender<ServiceOutput>,
-    pub requests: Sender<StoreRequest>,
+    pub requests: Sender<Job>,
     pub queued_event_count: Arc<AtomicUsize>,
     pub wait_for_dispatch: WaitForDispatch,
     pub wake: Box<dyn Fn() + Send>,
@@ -63,6 +68,9 @@ struct Progress {
     is_store_busy: bool,
     /// When the busy store is reported, unless it has been.
     store_warning_time: Option<Instant>,
+    /// By peer and kind. They wait until the settlement does not need the store.
+    recovery_events: BTreeMap<(NodeId, u8), recovery::Event>,
+    recovery_output: Option<ServiceOutput>,
     is_stopping: bool,
     saved_interval: Option<Interval>,
     meter_fault: Option<&'static str>,
@@ -96,6 +104,8 @@ impl MachineThread {
             now: clock.node_time,
             is_store_busy: true,
             store_warning_time: Some(clock.node_time + STORE_WARNING_DELAY),
+            recovery_events: BTreeMap::new(),
+            recovery_output: None,
             is_stopping: false,
             saved_interval: None,
             meter_fault: None,
@@ -137,6 +147,15 @@ impl MachineThread {
                 }
                 progress.now = progress.now.max(timed.clock.node_time);
                 self.settlement.handle_event(progress.now, &timed.event);
+                if let Some((peer, event)) = recovery::Event::from_service_event(&timed.event) {
+                    progress
+                        .recovery_events
+                        .insert((peer, event.get_kind()), event);
+                }
+            }
+            Input::Recovered(output) => {
+                (progress.is_store_busy, progress.store_warning_time) = (false, None);
+                progress.recovery_output = output.map(|output| *output);
             }
             Input::Stored(response) => {
                 (progress.is_store_busy, progress.store_warning_time) = (false, None);
@@ -149,20 +168,33 @@ impl MachineThread {
         }
     }
 
+    fn poll_job(&mut self, progress: &mut Progress) -> Option<Job> {
+        if progress.is_store_busy {
+            return None;
+        }
+        if let Some(request) = self.settlement.poll_store_request() {
+            return Some(Job::Store(Box::new(request)));
+        }
+        let ((peer, _), event) = progress.recovery_events.pop_first()?;
+        (!progress.is_stopping).then_some(Job::Recovery(peer, event))
+    }
+
     fn flush_outputs(&mut self, progress: &mut Progress) -> Option<()> {
         let now = progress.advance_time();
         let mut has_output = false;
-        while let Some(output) = self.settlement.poll_output(now) {
+        while let Some(output) =
+            (progress.recovery_output.take()).or_else(|| self.settlement.poll_output(now))
+        {
             self.outputs.send(output).ok()?;
             has_output = true;
         }
         if has_output {
             (self.wake)();
         }
-        if let Some(request) = self.settlement.poll_store_request() {
+        if let Some(job) = self.poll_job(progress) {
             progress.is_store_busy = true;
             progress.store_warning_time = Some(now + STORE_WARNING_DELAY);
-            self.requests.send(request).expect("the ledger thread runs");
+            self.requests.send(job).expect("the ledger thread runs");
         }
         if (progress.store_warning_time.take_if(|time| now >= *time)).is_some() {
             log::error!(

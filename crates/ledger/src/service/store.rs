@@ -2,12 +2,15 @@
 
 use super::WaitForDispatch;
 use super::log_replicas::{read_replicas, write_replicas};
+use super::machine::Input;
 use super::scrubber::Scrubber;
 use crate::database::{LEDGER_FILE_NAME, LedgerWriter, Owner, repair_ledger};
 use crate::error::ErrorKind;
 use crate::saved_trace::append_saved_entries;
+use crate::v1::recovery::{Event, Recovery};
 use nexbridge_settlement::Price;
 use nexbridge_settlement::store::{StoreRequest, StoreResponse};
+use nexbridge_types::{NodeId, ServiceOutput};
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
@@ -16,32 +19,57 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A lasting error is logged on every this many retries.
 const RETRIES_PER_LOG: u64 = 60;
 
+/// One is outstanding at a time.
+pub(super) enum Job {
+    Store(Box<StoreRequest>),
+    Recovery(NodeId, Event),
+}
+
 pub(super) struct StoreThread {
     pub directory: PathBuf,
     pub owner: Owner,
     pub tariff: Price,
     pub saved_trace_path: Option<PathBuf>,
     pub wait_for_dispatch: WaitForDispatch,
-    pub requests: Receiver<StoreRequest>,
-    pub respond: Box<dyn Fn(StoreResponse) + Send>,
+    pub recovery: Recovery,
+    pub requests: Receiver<Job>,
+    pub respond: Box<dyn Fn(Input) + Send>,
 }
 
 impl StoreThread {
     /// Returns when the settlement thread has ended.
-    pub fn run(self) -> Option<()> {
+    pub fn run(mut self) -> Option<()> {
         let mut writer = None;
-        let mut request = None;
+        let mut response = Input::Stored(Box::new(self.retry_request(&mut writer, None)?));
         loop {
-            let response = self.retry_request(&mut writer, request.as_ref())?;
-            if let (Some(path), Some(request), StoreResponse::Stored { .. }) =
-                (&self.saved_trace_path, &request, &response)
-            {
-                append_saved_entries(path, &request.entries).expect("the trace is writable");
-            }
             (self.respond)(response);
-            drop(request);
-            request = Some(self.requests.recv().ok()?);
+            let job = self.requests.recv().ok()?;
             (self.wait_for_dispatch)();
+            response = match job {
+                Job::Store(request) => {
+                    let response = self.retry_request(&mut writer, Some(&request))?;
+                    if let (Some(path), StoreResponse::Stored { .. }) =
+                        (&self.saved_trace_path, &response)
+                    {
+                        append_saved_entries(path, &request.entries)
+                            .expect("the trace is writable");
+                    }
+                    Input::Stored(Box::new(response))
+                }
+                Job::Recovery(peer, event) => {
+                    let (writer, _) = writer.as_mut().expect("the ledger has opened");
+                    let result = writer.handle_recovery_event(&mut self.recovery, peer, &event);
+                    let payload = result.unwrap_or_else(|error| {
+                        log::error!("cannot exchange records of release 0.1.0 with site {peer} until the next session: {error}");
+                        None
+                    });
+                    Input::Recovered(
+                        payload
+                            .map(|payload| ServiceOutput::SendReliable { peer, payload })
+                            .map(Box::new),
+                    )
+                }
+            };
         }
     }
 

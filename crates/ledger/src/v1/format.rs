@@ -2,12 +2,15 @@
 //! nothing reads any more are still declared, with a leading underscore.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::AddAssign;
 use ed25519_dalek::{Signature, VerifyingKey};
 use nexbridge_types::keys::SignerKey;
 use std::collections::{BTreeMap, BTreeSet};
 
 const RECORD_DOMAIN: &[u8] = b"nexbridge flow record v1\0";
 const SUMMARY_VERSION: u8 = 1;
+/// The value of `Summary::links` for a link that has not been compared with the counterparty.
+const CATCHING_UP: u8 = 0;
 
 type Hash = [u8; 32];
 
@@ -66,29 +69,44 @@ impl FlowRecord {
     }
 }
 
-#[derive(Clone, Copy, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct SignedRecord {
     pub record: FlowRecord,
     pub signature_a: [u8; 64],
     pub signature_b: [u8; 64],
 }
 
-#[derive(BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct SavedRecord {
     pub signed: SignedRecord,
-    _saved_at_ms: Option<u64>,
+    pub saved_at_ms: Option<u64>,
 }
 
-#[derive(Clone, Copy, Default, BorshDeserialize)]
+/// The plaintext of a row of the table `backups`, which its owner has sealed.
+#[derive(BorshDeserialize)]
+pub enum Backup {
+    Statement(Box<Statement>),
+    Record(Box<SavedRecord>),
+}
+
+/// A site's former key. It may have been disclosed, so it vouches only for intervals before `end_interval`.
+#[derive(Clone, Copy, PartialEq, BorshDeserialize)]
+pub struct StoredKey {
+    pub signer: [u8; 32],
+    pub sealing_key: [u8; 16],
+    pub end_interval: u32,
+}
+
+#[derive(Clone, Copy, Default, AddAssign, BorshSerialize, BorshDeserialize)]
 pub struct Totals {
     /// Discharged minus charged energy.
     pub metered_wh: i64,
     pub accrued_share_wh: i64,
     pub service_kwh_s: i64,
-    _reported_position_wh: i64,
+    reported_position_wh: i64,
 }
 
-#[derive(Clone, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct MeterSample {
     pub time_ms: u64,
     _power_w: i32,
@@ -99,7 +117,7 @@ pub struct MeterSample {
 }
 
 /// The site's cumulative totals over a span of fleet time.
-#[derive(Clone, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Segment {
     _start_ms: u64,
     _end_ms: u64,
@@ -113,7 +131,7 @@ pub struct Segment {
     _outage: Option<([u64; 3], Totals)>,
 }
 
-#[derive(Clone, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
     _process_id: u64,
     pub segment: Segment,
@@ -121,15 +139,16 @@ pub struct Checkpoint {
 }
 
 /// A site's own account of one interval.
-#[derive(BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Statement {
     pub interval: u32,
     pub totals: Totals,
     /// The change in this site's part of the fleet's metered energy minus its accrued shares.
     pub correction_wh: i64,
     _outcome: (u32, u32, bool, [i64; 3]),
-    _flows_wh: Vec<(u32, i64)>,
-    _checkpoint: Checkpoint,
+    /// By counterparty, the amount that the link was to record.
+    pub flows_wh: Vec<(u32, i64)>,
+    checkpoint: Checkpoint,
 }
 
 impl Statement {
@@ -143,7 +162,7 @@ impl Statement {
 }
 
 /// One end's state of a link.
-#[derive(Clone, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Chain {
     saved_head: Option<(u32, Hash)>,
     pub saved_record: Option<FlowRecord>,
@@ -166,16 +185,18 @@ impl Chain {
     }
 }
 
-#[derive(Clone, BorshDeserialize)]
-struct HeldBackups {
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct HeldBackups {
     _owner_key: [u8; 32],
-    _heads: BTreeMap<u32, u32>,
+    /// The newest interval by subject. That of the statements is the owner.
+    pub heads: BTreeMap<u32, u32>,
     _checkpoint: Option<Vec<u8>>,
-    _keyring: Option<(u8, [u8; 32], Vec<u8>)>,
+    /// The last field is a sealed `Vec<StoredKey>`.
+    pub keyring: Option<(u8, [u8; 32], Vec<u8>)>,
 }
 
 /// The only row of the table `summary`.
-#[derive(Clone, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     pub fleet_id: [u8; 16],
     pub site: u32,
@@ -193,7 +214,8 @@ pub struct Summary {
     pub chains: BTreeMap<u32, Chain>,
     /// The keys are the current neighbors. A pending record with any other site was released.
     pub links: BTreeMap<u32, u8>,
-    _backups: BTreeMap<u32, HeldBackups>,
+    /// By owner.
+    pub backups: BTreeMap<u32, HeldBackups>,
     _copied_intervals: BTreeMap<u32, u32>,
     _flows: BTreeMap<u32, BTreeMap<u32, (Option<i64>, bool)>>,
     _lost_backup_owners: BTreeSet<u32>,
@@ -208,6 +230,51 @@ impl Summary {
             return None;
         }
         borsh::from_slice(value).ok()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes =
+            borsh::to_vec(&(SUMMARY_VERSION, self)).expect("encoding into a Vec is infallible");
+        bytes.extend(blake3::hash(&bytes).as_bytes());
+        bytes
+    }
+
+    pub fn add_link(&mut self, peer: u32) {
+        self.links.entry(peer).or_insert(CATCHING_UP);
+    }
+
+    /// Returns false unless `statement` is the first or follows the last. Its totals are differences.
+    pub fn append_statement(&mut self, statement: &Statement) -> bool {
+        let interval = statement.interval;
+        if self
+            .last_statement
+            .is_some_and(|last| interval.checked_sub(1) != Some(last))
+        {
+            return false;
+        }
+        self.totals += statement.totals;
+        self.correction_wh += statement.correction_wh;
+        self.first_statement.get_or_insert(interval);
+        self.last_statement = Some(interval);
+        self.checkpoint = Some(statement.checkpoint.clone());
+        true
+    }
+
+    /// Returns false unless `record` extends the hash chain of its link.
+    pub fn append_record(&mut self, record: &FlowRecord) -> bool {
+        let peer = record.get_counterparty(self.site);
+        let head = self.chains.get(&peer).and_then(|chain| chain.saved_head);
+        if record.previous_hash != head.map_or([0; 32], |(_, hash)| hash) {
+            return false;
+        }
+        let chain = self.chains.entry(peer).or_default();
+        *chain = Chain {
+            saved_head: Some((record.interval, record.compute_hash())),
+            saved_record: Some(*record),
+            saved_wh: chain.saved_wh + record.get_receivable_wh(self.site),
+            ..Chain::default()
+        };
+        true
     }
 
     /// The statements' positions minus the saved records, which is pending plus carried energy.

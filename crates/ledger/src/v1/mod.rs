@@ -1,4 +1,4 @@
-//! Read-only support for the ledgers, exports and monthly statements of release 0.1.0.
+//! The ledgers, exports and monthly statements of release 0.1.0. Only [`recovery`] writes such a ledger.
 //!
 //! There, each link has a hash chain of flow records in plain watt-hours at one tariff. What a site's
 //! saved records leave of its position is pending or carried, and the migration takes that over.
@@ -6,6 +6,7 @@
 pub mod export;
 mod format;
 mod monthly_statement;
+pub(crate) mod recovery;
 pub mod report;
 pub mod verify;
 mod view;

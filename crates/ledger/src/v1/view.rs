@@ -1,17 +1,17 @@
 //! The statements, records and balances of a range of intervals.
 
-use super::format::{FlowRecord, SavedRecord, SignedRecord, Statement, Summary};
+use super::format::{Chain, FlowRecord, SavedRecord, SignedRecord, Statement, Summary};
 use crate::error::ErrorKind;
 use nexbridge_settlement::{
     Amount, Interval, Price, Registers, Sample, Schedule, store::Migration,
 };
 use nexbridge_types::FleetTime;
 use rusqlite::{Connection, OptionalExtension};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 /// In the table `entries`, any other subject is the counterparty of a record.
-const STATEMENT_SUBJECT: i64 = -1;
+pub(super) const STATEMENT_SUBJECT: i64 = -1;
 
 /// Returns `None` if the ledger has no version 1 tables.
 pub(crate) fn read_summary(connection: &Connection) -> Result<Option<Summary>, ErrorKind> {
@@ -132,6 +132,35 @@ impl LedgerView {
 
     pub(crate) fn get_summary(&self) -> &Summary {
         &self.summary
+    }
+
+    /// Whether a link has a flow before the first statement, or a record after the last.
+    pub(crate) fn lacks_statements(&self) -> bool {
+        self.intervals.iter().any(|(&interval, view)| {
+            (Some(interval) > self.summary.last_statement && !view.saved.is_empty())
+                || (Some(interval) < self.summary.first_statement
+                    && view.iterate_saved().any(|record| record.energy_wh != 0))
+        })
+    }
+
+    /// Whether a statement has a flow without a record, which a site outside `complete_peers` may hold.
+    pub(crate) fn may_lack_records(&self, complete_peers: &BTreeSet<u32>) -> bool {
+        let mut statements = self
+            .intervals
+            .values()
+            .filter_map(|view| view.statement.as_ref());
+        statements.any(|statement| {
+            statement.flows_wh.iter().any(|(peer, flow_wh)| {
+                let saved_interval = self
+                    .summary
+                    .chains
+                    .get(peer)
+                    .and_then(Chain::get_saved_interval);
+                *flow_wh != 0
+                    && saved_interval < Some(statement.interval)
+                    && !complete_peers.contains(peer)
+            })
+        })
     }
 
     pub fn is_empty(&self) -> bool {
