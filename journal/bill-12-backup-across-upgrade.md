@@ -41,8 +41,24 @@ A partial result is never paid: it is `INCOMPLETE` while a record has no stateme
 Tests, on real processes and the data of the 0.1.0 binary: `restored_site_regains_its_records_of_release_0_1_0` and
 `emptied_site_regains_its_records_of_release_0_1_0`. Both compare a final close with the meters.
 
+## Review
+
+A second model read the recovery and found six defects. Each has a test in `crates/ledger/src/v1/recovery/tests.rs` that it saw fail:
+
+- An intact ledger was rewritten if a neighbor held a statement that a kill had kept from its commit.
+- A neighbor whose offer preceded the recovery never counted as complete.
+- An offer without any copy gave old tables to a ledger that never had them.
+- A neighbor that joined after the upgrade kept the old months from being final.
+- An emptied site that restarted began to meter from the recovered registers.
+- A repair dropped the recovery's cursors.
+
+A recovered record that was pending at the upgrade cannot be told from a saved one. If it may be of an earlier month, the site stays `INCOMPLETE`, and `--accept` pays it. No test covers that, because the fixture has one month.
+A site checks only its own signature on a returned record; `ledger verify` checks both.
+
 ## Cost
 
 This release now appends to the old tables, and an upgraded site sends one more message per link and session.
 If the opening receipt differs from the recovered records, `ledger verify` and the statement keep saying so, although the close is right.
 The copies open only with the key that the site had at the upgrade. The copies that a site held for its neighbors are not restored.
+
+On real processes, `restore_backup_across_upgrade.py` with the 0.1.0 binary gives the same six final amounts before and after the disk loss.

@@ -5,6 +5,7 @@
 use crate::database::LedgerReader;
 use crate::error::LedgerError;
 use crate::receipts::OpenedEntry;
+use crate::selection::Selection;
 use nexbridge_settlement::{Amount, Interval, MaskedCharge, Registers};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
@@ -40,14 +41,22 @@ impl MigrationState {
                 Self::Empty
             });
         };
-        let (mut is_recovered, mut may_lack_records) = (false, false);
+        let (mut is_recovered, mut is_ambiguous) = (false, false);
         if let Some(peers) = reader.read_recovered_peers()? {
             let history =
                 (reader.read_v1_view(&(0..=Interval::MAX))?).expect("the snapshot has not changed");
             if history.lacks_statements() {
                 return Ok(Self::Incomplete);
             }
-            (is_recovered, may_lack_records) = (true, history.may_lack_records(&peers));
+            // A record that was pending at the upgrade returns as a saved one. If it is of an earlier
+            // month, the close of that month has omitted it, so the opening balance must keep it.
+            let schedule = reader.get_identity().schedule;
+            let find_month = |interval| Selection::find_month(schedule, interval);
+            let is_month_ambiguous = sample.time == migration.last_sample.time
+                && (history.get_summary().get_saved_interval()).map(find_month)
+                    != Some(find_month(opening.interval));
+            is_recovered = true;
+            is_ambiguous = is_month_ambiguous || history.may_lack_records(&peers);
         }
         if sample.time == migration.last_sample.time
             && balance.energy_mwh == migration.balance.energy_mwh
@@ -67,7 +76,7 @@ impl MigrationState {
             is_increase(metered)
         };
         Ok(match first_header {
-            Some(header) if is_metered_known && !may_lack_records => Self::Omitted(
+            Some(header) if is_metered_known && !is_ambiguous => Self::Omitted(
                 migration.balance - balance + header.compute_position(0, metered).amount,
             ),
             _ => Self::Incomplete,

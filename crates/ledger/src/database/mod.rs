@@ -25,7 +25,7 @@ pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
 /// damaged one is not taken for a later one.
 const SCHEMA_VERSION: i32 = 3;
 /// This table exists, in a file of any version, while the ledger may lack the newest receipts.
-const RESTORED_TABLE: &str = "restored";
+pub(crate) const RESTORED_TABLE: &str = "restored";
 const CHECKSUM_LENGTH: usize = 8;
 
 /// `saved.interval` is the one in which the entry's records are billed. `gaps` lists the saved entries

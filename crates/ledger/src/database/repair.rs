@@ -31,7 +31,9 @@ pub fn repair_ledger(directory: &Path, owner: Owner) -> Result<PathBuf, ErrorKin
     source.copy_rows(LedgerWriter::new(&copy_directory, owner), owner)?;
     let mut copy = Connection::open(copy_directory.join(LEDGER_FILE_NAME))?;
     mark_restored(&copy)?;
-    if ignore_corruption(source.copy_v1_tables(&mut copy, &["summary", "entries"]))?.is_some() {
+    if ignore_corruption(source.copy_v1_tables(&mut copy, &["summary", "entries", "recovery"]))?
+        .is_some()
+    {
         // These are the neighbors' copies, on which no record depends.
         ignore_corruption(source.copy_v1_tables(&mut copy, &["backups"]))?;
     }
@@ -167,6 +169,9 @@ impl Source {
         }
         let transaction = copy.transaction()?;
         for table in tables {
+            if *table == "recovery" && !self.connection.table_exists(None, *table)? {
+                continue;
+            }
             let query = "SELECT sql FROM sqlite_schema WHERE name = ?";
             let schema: String = (self.connection).query_row(query, [table], |row| row.get(0))?;
             transaction.execute_batch(&schema)?;

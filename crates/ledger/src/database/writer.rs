@@ -7,7 +7,7 @@ use super::{
 };
 use crate::error::ErrorKind;
 use crate::receipts::get_billed_interval;
-use crate::v1::recovery::{Event, Message, Recovery};
+use crate::v1::recovery::{Event, Message, Recovery, has_started_empty};
 use nexbridge_settlement::store::{Gap, MAX_GAP_COUNT, StoreRequest, StoreResponse, StoredState};
 use nexbridge_settlement::{Entry, Price, encode};
 use nexbridge_types::NodeId;
@@ -67,7 +67,11 @@ impl LedgerWriter {
             return Err(ErrorKind::ForeignIdentity(foreign.site));
         }
         connection.execute_batch(SETTINGS)?;
-        state.migration = (contents.v1_summary).and_then(|summary| summary.build_migration(tariff));
+        // An emptied site may have billed the energy since a recovered summary long ago.
+        if !has_started_empty(&connection)? {
+            state.migration =
+                (contents.v1_summary).and_then(|summary| summary.build_migration(tariff));
+        }
         if contents.owner.is_some() {
             let tail = Tail::read(&connection)?;
             state.last_saved = tail.last_saved;

@@ -6,20 +6,22 @@
 
 mod keys;
 mod tables;
+#[cfg(test)]
+mod tests;
 
-pub(crate) use tables::read_complete_peers;
+pub(crate) use tables::{has_started_empty, read_complete_peers};
 
 use super::format::{Backup, SavedRecord, Summary};
 use super::read_summary;
 use super::view::STATEMENT_SUBJECT;
-use crate::database::Identity;
+use crate::database::{Identity, RESTORED_TABLE};
 use crate::error::ErrorKind;
 use keys::Keyring;
 use nexbridge_settlement::{Interval, decode, encode};
 use nexbridge_types::{NodeId, NodeManifest, SecretKey, ServiceEvent};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tables::Cursor;
 
 /// The first byte of a payload. The settlement's own messages share the channel.
@@ -91,16 +93,24 @@ pub(crate) struct Recovery {
     keyring: Keyring,
     /// The first interval of the outstanding request to each neighbor.
     requests: BTreeMap<u32, Interval>,
+    /// Their offers had nothing newer than the ledger. They offer again only in their next session.
+    unneeded_peers: BTreeSet<u32>,
 }
 
 impl Recovery {
     pub fn new(secret: &SecretKey, manifest: &NodeManifest) -> Self {
         let ids = manifest.neighbors.iter().map(|neighbor| neighbor.id);
+        let neighbors = ids.filter(|id| !id.is_gateway()).map(|id| id.0).collect();
+        Self::with_neighbors(secret, Identity::new(manifest), neighbors)
+    }
+
+    fn with_neighbors(secret: &SecretKey, identity: Identity, neighbors: Vec<u32>) -> Self {
         Self {
-            identity: Identity::new(manifest),
-            neighbors: ids.filter(|id| !id.is_gateway()).map(|id| id.0).collect(),
+            identity,
+            neighbors,
             keyring: Keyring::new(secret),
             requests: BTreeMap::new(),
+            unneeded_peers: BTreeSet::new(),
         }
     }
 
@@ -165,14 +175,19 @@ impl Recovery {
             self.keyring.add_former_keys(sealed);
         }
         let cursor = tables::read_cursor(connection, peer)?;
-        let is_behind = offer.statement_interval > summary.last_statement
+        // Release 0.1.0 sent a statement before it committed it, so an intact ledger can lack the newest.
+        let uncommitted_count = Interval::from(!connection.table_exists(None, RESTORED_TABLE)?);
+        let is_behind = offer.statement_interval
+            > (summary.last_statement).map(|last| last + uncommitted_count)
             || offer.record_interval > find_recorded_interval(&summary, peer);
         let first_interval =
             (cursor.as_ref()).map_or(find_first_interval(&summary), |cursor| cursor.next_interval);
-        Ok(
-            (is_behind || cursor.is_some_and(|cursor| !cursor.is_complete))
-                .then_some(Message::Request { first_interval }),
-        )
+        if is_behind || cursor.is_some_and(|cursor| !cursor.is_complete) {
+            self.unneeded_peers.remove(&peer);
+            return Ok(Some(Message::Request { first_interval }));
+        }
+        self.unneeded_peers.insert(peer);
+        Ok(None)
     }
 
     /// Commits all of `batch` or nothing.
@@ -192,15 +207,20 @@ impl Recovery {
         };
         let transaction = connection.transaction()?;
         let cursor = tables::read_cursor(&transaction, peer)?;
+        let is_first_batch = cursor.is_none();
         let first_interval =
             cursor.map_or(find_first_interval(&summary), |cursor| cursor.next_interval);
-        if batch.first_interval != first_interval {
+        if batch.first_interval != first_interval || (is_first_batch && backups.is_empty()) {
             return Ok(None);
         }
-        tables::create_tables(&transaction, first_interval)?;
+        if is_first_batch {
+            tables::create_tables(&transaction, first_interval, &self.unneeded_peers)?;
+        }
+        let mut counterparties = BTreeSet::new();
         for backup in backups {
             match backup {
                 Backup::Statement(statement) if summary.append_statement(&statement) => {
+                    counterparties.extend(statement.flows_wh.iter().map(|(id, _)| *id));
                     tables::write_entry(
                         &transaction,
                         statement.interval,
@@ -213,6 +233,7 @@ impl Recovery {
                     let record = &saved.signed.record;
                     let counterparty = record.get_counterparty(summary.site);
                     if summary.append_record(record) {
+                        counterparties.insert(counterparty);
                         tables::write_entry(
                             &transaction,
                             record.interval,
@@ -224,7 +245,10 @@ impl Recovery {
             }
         }
         let (next_interval, is_complete) = (batch.next_interval, batch.is_last);
-        self.neighbors.iter().for_each(|id| summary.add_link(*id));
+        // A link that was added after the upgrade would keep every old month from being final.
+        (self.neighbors.iter())
+            .filter(|id| counterparties.contains(id))
+            .for_each(|id| summary.add_link(*id));
         tables::write_progress(
             &transaction,
             &summary,

@@ -62,16 +62,25 @@ pub(crate) fn read_complete_peers(
     Ok(Some(peers?))
 }
 
-/// `first_interval` is the oldest that the ledger may lack.
+/// Whether a recovery has started from interval 0, as that of an empty ledger does.
+pub(crate) fn has_started_empty(connection: &Connection) -> Result<bool, ErrorKind> {
+    let query = "SELECT 1 FROM recovery WHERE peer = ? AND next_interval = 0";
+    Ok(connection.table_exists(None, "recovery")?
+        && connection.prepare(query)?.exists([ANY_PEER])?)
+}
+
+/// `first_interval` is the oldest that the ledger may lack. `complete_peers` have nothing to return.
 pub(super) fn create_tables(
     connection: &Connection,
     first_interval: Interval,
+    complete_peers: &BTreeSet<u32>,
 ) -> Result<(), ErrorKind> {
     connection.execute_batch(SCHEMA)?;
-    connection.execute(
-        "INSERT OR IGNORE INTO recovery VALUES (?, ?, FALSE)",
-        params![ANY_PEER, first_interval],
-    )?;
+    let mut insert = connection.prepare("REPLACE INTO recovery VALUES (?, ?, ?)")?;
+    insert.execute(params![ANY_PEER, first_interval, false])?;
+    for peer in complete_peers {
+        insert.execute(params![peer, first_interval, true])?;
+    }
     Ok(())
 }
 
