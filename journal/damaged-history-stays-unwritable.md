@@ -7,6 +7,5 @@
   first rowid of each leaf page from the file. Doubling the skipped range was rejected: it lost everything between a damaged first and last page.
 - **Test.** `damaged_page_costs_only_its_own_rows_and_no_later_one`
 - **Cost.** The copy needs the file's space again, and delays the gateway's other writes. Without that space, the new file starts empty and the old one
-  keeps the rows. A page that only an export reads makes that export fail.
-- **Open.** A model tester found three remainders, each now an expected failure: the scores are copied whole, so seconds of a lost last page count twice;
-  only writes start a repair; and the copy reaches no leaf below a damaged root page.
+  keeps the rows.
+- A model tester found three remainders: see [history-repair-remainders.md](history-repair-remainders.md).

@@ -113,15 +113,64 @@ fn export_merged_table(
                 scope.spawn(move || client.export_history(*index, table, range_ms, &mut writer)),
             );
         }
-        merge::merge_exports(table, exports, output)?;
+        let merge_outcome = merge::merge_exports(table, exports, output);
         for (thread, (index, source)) in threads.into_iter().zip(sources) {
             match thread.join().expect("an export does not panic") {
+                // A failed merge has closed the pipes. Any other error may be the cause of its failure.
+                Err(error) if error.is::<std::io::Error>() && merge_outcome.is_err() => {}
                 Err(error) if *index != sources[0].0 => {
                     log::warn!("gateway {} cannot fill gaps: {error:#}", source.gateway);
                 }
-                outcome => outcome?,
+                outcome => outcome.with_context(|| format!("gateway {}", source.gateway))?,
             }
         }
-        Ok(())
+        merge_outcome
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_gateway::client::ClientOptions;
+    use std::io::{BufRead, BufReader};
+    use std::net::TcpListener;
+
+    /// Answers one request, and returns its URL.
+    fn start_gateway(status_code: u16, body: String) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            let (mut stream, _) = listener.accept().unwrap();
+            let mut lines = BufReader::new(&stream).lines();
+            lines.find(|line| line.as_ref().unwrap().is_empty());
+            let header = format!("HTTP/1.1 {status_code} \r\nContent-Length: {}", body.len());
+            // The client may close the connection first.
+            drop(write!(stream, "{header}\r\n\r\n{body}"));
+        });
+        url
+    }
+
+    #[test]
+    fn failed_merge_reports_the_first_gateways_error_or_else_its_own() {
+        // The long exports exceed the buffer of a pipe.
+        let build_export = |first_row| format!("t,c,d\n{first_row}{}", "2,9,9\n".repeat(100_000));
+        for (status_code, body, expected) in [
+            (503, String::new(), "HTTP status 503"),
+            (200, build_export("1,9\n"), "found record with 2 fields"),
+        ] {
+            let options = ClientOptions {
+                urls: vec![
+                    start_gateway(status_code, body),
+                    start_gateway(200, build_export("")),
+                ],
+                ..ClientOptions::default()
+            };
+            let client = GatewayClient::new(&options).unwrap();
+            let sources = [0, 1].map(|index| (index, Status::default()));
+            let table = HistoryTable::Power;
+            let outcome = export_merged_table(&client, &sources, table, 0..9, std::io::sink());
+            let message = format!("{:#}", outcome.unwrap_err());
+            assert!(message.contains(expected), "{message}");
+        }
+    }
 }

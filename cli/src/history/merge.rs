@@ -1,6 +1,6 @@
 //! Fills the gaps of one gateway's power or scores from the exports of the others.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use csv::StringRecord;
 use nexbridge_gateway::api::HistoryTable;
 use std::io::{Read, Write};
@@ -31,7 +31,9 @@ pub(super) fn merge_exports(
 ) -> Result<()> {
     let mut readers = Vec::from_iter(exports.into_iter().map(csv::Reader::from_reader));
     let mut writer = csv::Writer::from_writer(output);
-    writer.write_record(readers[0].headers()?)?;
+    let header = readers[0].headers()?;
+    ensure!(!header.is_empty(), "the first export has no header");
+    writer.write_record(header)?;
     let read_row = |reader: &mut csv::Reader<_>| reader.records().next().transpose();
     let mut rows: Vec<_> = readers.iter_mut().map(read_row).collect::<Result<_, _>>()?;
     while let Some(mut best) = rows.iter().flatten().min_by_key(|row| &row[0]).cloned() {

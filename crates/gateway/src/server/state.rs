@@ -142,6 +142,12 @@ impl GatewayState {
                 message: "The history cannot be stored; see the gateway's log".into(),
             });
         }
+        if self.history.repair_state.is_damaged() {
+            status.alarms.push(Alarm {
+                severity: Severity::Warning,
+                message: "The history is damaged; see the gateway's log".into(),
+            });
+        }
         status
     }
 
@@ -151,6 +157,7 @@ impl GatewayState {
                 .map(|certificate| certificate.get_expiry_ms()),
             is_settlement_stalled: self.pool.get_status().is_stalled,
             is_storage_failing: self.is_history_failing.load(Ordering::Relaxed)
+                || self.history.repair_state.is_damaged()
                 || self.stop.get_storage_error().is_some(),
         }
     }

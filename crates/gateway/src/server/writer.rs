@@ -10,6 +10,10 @@ use std::sync::mpsc::Receiver;
 /// While writes fail, the newest records wait in memory: those of about an hour.
 const MAX_PENDING_RECORD_COUNT: usize = 8_000;
 
+fn open_history(state: &GatewayState) -> Result<HistoryWriter> {
+    HistoryWriter::open(&state.storage.directory, state.history.repair_state.clone())
+}
+
 /// What has been stored. A failed write is repeated with the next request.
 pub(super) struct Writer<'a> {
     state: &'a GatewayState,
@@ -25,7 +29,7 @@ impl<'a> Writer<'a> {
     pub fn new(state: &'a GatewayState) -> Self {
         Self {
             state,
-            history: HistoryWriter::open(&state.storage.directory).ok(),
+            history: open_history(state).ok(),
             pending_records: Vec::new(),
             watermark: None,
             outage_version: 0,
@@ -79,13 +83,11 @@ impl<'a> Writer<'a> {
             .len()
             .saturating_sub(MAX_PENDING_RECORD_COUNT);
         self.pending_records.drain(..excess_count);
-        // A writer whose repair has failed has no file, so every failure opens a new one.
-        let mut history = match self.history.take() {
+        let history = match &mut self.history {
             Some(history) => history,
-            None => HistoryWriter::open(&self.state.storage.directory)?,
+            None => self.history.insert(open_history(self.state)?),
         };
         history.append_records(&self.pending_records)?;
-        self.history = Some(history);
         self.pending_records.clear();
         (self.state.unstored_since_us).store(u64::MAX, Ordering::Relaxed);
         Ok(())

@@ -1,6 +1,7 @@
 //! The gateway's history in SQLite: power once a second, commands, events and hourly scores.
 //! See `journal/gateway-history.md`.
 
+mod pages;
 mod repair;
 pub(super) mod routes;
 mod scores;
@@ -9,11 +10,13 @@ use crate::api::{
     Event, EventKind, HistoryTable, HourlyScore, PowerSample, Status, get_variant_name,
 };
 use anyhow::{Context, Result};
-use repair::{is_corruption, repair_history};
+use repair::{RepairState, is_caused_by_corruption, repair_history};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, params};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 const FILE_NAME: &str = "history.sqlite";
 /// The logs of release 0.1.0, oldest first.
@@ -25,11 +28,15 @@ const RETENTION_MS: u64 = 400 * 24 * HOUR_MS;
 /// Per table and call. It bounds the pause, and the damage of a clock that jumps years ahead.
 const MAX_DELETED_ROW_COUNT: u32 = 4;
 const EXPORT_PAGE_ROW_COUNT: usize = 2_000;
+/// An export waits this long for a repair. Its client waits 30 s for data.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Every table has an indexed `time_ms` and a rowid, which orders the rows of one millisecond.
+/// Every table of `TABLE_NAMES` has an indexed `time_ms` and a rowid, which orders the rows of one millisecond.
+/// `secure_delete` erases free pages, in which a repair would otherwise find deleted rows.
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
+    PRAGMA secure_delete = ON;
     CREATE TABLE IF NOT EXISTS power (
         time_ms INTEGER PRIMARY KEY, commanded_w INTEGER NOT NULL, delivered_w INTEGER,
         shortfall_w INTEGER, circulating_w INTEGER, unreachable_site_count INTEGER);
@@ -45,6 +52,7 @@ const SCHEMA: &str = "
         time_ms INTEGER NOT NULL, sequence INTEGER NOT NULL, kind TEXT NOT NULL, power_w INTEGER,
         operator_key BLOB NOT NULL, source TEXT NOT NULL, outcome TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS commands_by_time ON commands (time_ms);
+    CREATE TABLE IF NOT EXISTS scored_gap (end_ms INTEGER NOT NULL);
     CREATE VIEW IF NOT EXISTS hourly_scores AS SELECT
         time_ms, time_ms AS rowid,
         round(max(0, 1 - 1.0 * deviation_j / nullif(commanded_j, 0)), 4) AS score,
@@ -91,58 +99,49 @@ fn open_database(path: &Path) -> rusqlite::Result<Connection> {
 
 pub(super) struct HistoryWriter {
     path: PathBuf,
-    connection: Connection,
-    /// That of the newest measurement.
+    repair_state: Arc<RepairState>,
+    /// Every failure closes it, and the next write opens the file again.
+    connection: Option<Connection>,
+    /// That of the newest stored measurement.
     unreachable_site_count: u32,
 }
 
 impl HistoryWriter {
-    pub fn open(directory: &Path) -> Result<Self> {
-        let path = directory.join(FILE_NAME);
-        let mut connection = open_database(&path);
-        if connection.as_ref().is_err_and(is_corruption) {
-            repair_history(&path)?;
-            connection = open_database(&path);
-        }
+    pub fn open(directory: &Path, repair_state: Arc<RepairState>) -> Result<Self> {
         let mut writer = Self {
-            connection: connection.with_context(|| format!("cannot open {}", path.display()))?,
-            path,
+            path: directory.join(FILE_NAME),
+            repair_state,
+            connection: None,
             unreachable_site_count: 0,
         };
-        writer.run_with_repair(|writer| writer.import_legacy_events(directory))?;
+        writer.run_with_repair(|connection| import_legacy_events(connection, directory))?;
         Ok(writer)
     }
 
-    /// The files stay. Once the table has a row, they have been imported.
-    fn import_legacy_events(&mut self, directory: &Path) -> Result<()> {
-        if self
-            .connection
-            .prepare("SELECT 1 FROM events")?
-            .exists([])?
-        {
-            return Ok(());
-        }
-        let mut records = Vec::new();
-        for path in LEGACY_EVENT_FILE_NAMES.map(|name| directory.join(name)) {
-            if path.exists() {
-                let content = std::fs::read(&path)?;
-                // A power loss may have torn a line.
-                let lines = content.split(|byte| *byte == b'\n');
-                let events = lines.filter_map(|line| serde_json::from_slice(line).ok());
-                records.extend(events.map(Record::Event));
-            }
-        }
-        self.insert_records(&records)
+    fn run_operation<T>(&mut self, operation: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => open_database(&self.path)
+                .with_context(|| format!("cannot open {}", self.path.display()))?,
+        };
+        let value = operation(&mut connection)?;
+        self.connection = Some(connection);
+        Ok(value)
     }
 
-    /// Repairs the file and repeats `operation` if that meets damage.
-    fn run_with_repair(&mut self, operation: impl Fn(&mut Self) -> Result<()>) -> Result<()> {
-        match operation(self) {
-            Err(error) if error.downcast_ref().is_some_and(is_corruption) => {
-                self.connection = Connection::open_in_memory()?;
-                repair_history(&self.path)?;
-                self.connection = open_database(&self.path)?;
-                operation(self)
+    /// Repairs the file first if a reader has met damage. Repairs it and repeats `operation` if that meets damage.
+    fn run_with_repair<T>(
+        &mut self,
+        operation: impl Fn(&mut Connection) -> Result<T>,
+    ) -> Result<T> {
+        if self.repair_state.is_repair_requested() {
+            self.connection = None;
+            repair_history(&self.path, &self.repair_state, true)?;
+        }
+        match self.run_operation(&operation) {
+            Err(error) if is_caused_by_corruption(&error) => {
+                repair_history(&self.path, &self.repair_state, false)?;
+                self.run_operation(operation)
             }
             result => result,
         }
@@ -150,26 +149,53 @@ impl HistoryWriter {
 
     /// Stores all of `records` or none.
     pub fn append_records(&mut self, records: &[Record]) -> Result<()> {
-        self.run_with_repair(|writer| writer.insert_records(records))
+        let count = self.unreachable_site_count;
+        self.unreachable_site_count =
+            self.run_with_repair(|connection| insert_records(connection, records, count))?;
+        Ok(())
     }
+}
 
-    fn insert_records(&mut self, records: &[Record]) -> Result<()> {
-        let transaction = self.connection.transaction()?;
-        for record in records {
-            match record {
-                Record::Status(status) => {
-                    if status.holds_command {
-                        self.unreachable_site_count = status.unreachable_site_count.unwrap_or(0);
-                    }
-                    let is_known = is_command_known(status, self.unreachable_site_count);
-                    insert_status(&transaction, status, is_known)?;
-                }
-                Record::Command(command) => insert_command(&transaction, command)?,
-                Record::Event(event) => insert_event(&transaction, event)?,
-            }
-        }
-        transaction.commit().context("cannot store the history")
+/// The files stay. Once the table has a row, they have been imported.
+fn import_legacy_events(connection: &mut Connection, directory: &Path) -> Result<()> {
+    if connection.prepare("SELECT 1 FROM events")?.exists([])? {
+        return Ok(());
     }
+    let mut records = Vec::new();
+    for path in LEGACY_EVENT_FILE_NAMES.map(|name| directory.join(name)) {
+        if path.exists() {
+            let content = std::fs::read(&path)?;
+            // A power loss may have torn a line.
+            let lines = content.split(|byte| *byte == b'\n');
+            let events = lines.filter_map(|line| serde_json::from_slice(line).ok());
+            records.extend(events.map(Record::Event));
+        }
+    }
+    insert_records(connection, &records, 0).map(drop)
+}
+
+/// Takes and returns the `unreachable_site_count` of the newest measurement.
+fn insert_records(
+    connection: &mut Connection,
+    records: &[Record],
+    mut unreachable_site_count: u32,
+) -> Result<u32> {
+    let transaction = connection.transaction()?;
+    for record in records {
+        match record {
+            Record::Status(status) => {
+                if status.holds_command {
+                    unreachable_site_count = status.unreachable_site_count.unwrap_or(0);
+                }
+                let is_known = is_command_known(status, unreachable_site_count);
+                insert_status(&transaction, status, is_known)?;
+            }
+            Record::Command(command) => insert_command(&transaction, command)?,
+            Record::Event(event) => insert_event(&transaction, event)?,
+        }
+    }
+    transaction.commit().context("cannot store the history")?;
+    Ok(unreachable_site_count)
 }
 
 /// Whether a `commanded_w` of 0 means that nothing is commanded, rather than that this gateway misses the renewals.
@@ -279,16 +305,25 @@ pub(super) struct ExportCursor(i64, i64);
 
 /// Opens a connection per query, so readers wait neither for the writer nor for each other.
 #[derive(Clone)]
-pub(super) struct HistoryReader(PathBuf);
+pub(super) struct HistoryReader {
+    path: PathBuf,
+    pub repair_state: Arc<RepairState>,
+}
 
 impl HistoryReader {
     pub fn new(directory: &Path) -> Self {
-        Self(directory.join(FILE_NAME))
+        Self {
+            path: directory.join(FILE_NAME),
+            repair_state: Arc::default(),
+        }
     }
 
-    fn connect(&self) -> Result<Connection> {
-        Connection::open_with_flags(&self.0, OpenFlags::SQLITE_OPEN_READ_ONLY)
-            .context("cannot open the history")
+    fn run_query<T>(&self, query: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        self.repair_state.run_read(|| {
+            let flags = OpenFlags::SQLITE_OPEN_READ_ONLY;
+            let connection = Connection::open_with_flags(&self.path, flags);
+            query(&connection.context("cannot open the history")?)
+        })
     }
 
     /// Returns the newest `limit` events, oldest first.
@@ -298,25 +333,26 @@ impl HistoryReader {
         } else {
             "WHERE kind != 'setpoint_changed'"
         };
-        let connection = self.connect()?;
-        let mut query = connection.prepare(&format!(
-            "SELECT * FROM events {filter} ORDER BY time_ms DESC, rowid DESC LIMIT ?"
-        ))?;
-        let rows = query.query_and_then([limit], |row| -> Result<Event> {
-            let site_ids: String = row.get(3)?;
-            Ok(Event {
-                time_ms: row.get::<_, i64>(0)? as u64,
-                kind: serde_json::from_value::<EventKind>(row.get::<_, String>(1)?.into())?,
-                message: row.get(2)?,
-                site_ids: site_ids
-                    .split_whitespace()
-                    .map(str::parse)
-                    .collect::<Result<_, _>>()?,
-            })
-        })?;
-        let mut events = rows.collect::<Result<Vec<_>>>()?;
-        events.reverse();
-        Ok(events)
+        self.run_query(|connection| {
+            let mut query = connection.prepare(&format!(
+                "SELECT * FROM events {filter} ORDER BY time_ms DESC, rowid DESC LIMIT ?"
+            ))?;
+            let rows = query.query_and_then([limit], |row| -> Result<Event> {
+                let site_ids: String = row.get(3)?;
+                Ok(Event {
+                    time_ms: row.get::<_, i64>(0)? as u64,
+                    kind: serde_json::from_value::<EventKind>(row.get::<_, String>(1)?.into())?,
+                    message: row.get(2)?,
+                    site_ids: site_ids
+                        .split_whitespace()
+                        .map(str::parse)
+                        .collect::<Result<_, _>>()?,
+                })
+            })?;
+            let mut events = rows.collect::<Result<Vec<_>>>()?;
+            events.reverse();
+            Ok(events)
+        })
     }
 
     /// Whether the newest event of a stop or a release is a stop.
@@ -324,13 +360,13 @@ impl HistoryReader {
         let query = "SELECT 1 WHERE 'stopped' = (SELECT kind FROM events INDEXED BY events_without_setpoints
             WHERE kind != 'setpoint_changed' AND kind IN ('stopped', 'released')
             ORDER BY time_ms DESC, rowid DESC LIMIT 1)";
-        Ok(self.connect()?.prepare(query)?.exists([])?)
+        self.run_query(|connection| Ok(connection.prepare(query)?.exists([])?))
     }
 
     /// Returns one sample for each multiple of `step_ms` that has rows. A second between the first and the last
     /// row of the history that has no measurement counts as 0 W.
     pub fn read_power(&self, range_ms: Range<u64>, step_ms: u64) -> Result<Vec<PowerSample>> {
-        let connection = self.connect()?;
+        self.run_query(|connection| {
         let mut query = connection.prepare(
             "SELECT start_ms, commanded_w, delivered_j / duration_s, duration_s - measured_s FROM (
                 SELECT *, (min(start_ms + ?3, (?2 + 999) / 1000 * 1000, (SELECT max(time_ms) FROM power) + 1000)
@@ -349,11 +385,12 @@ impl HistoryReader {
             })
         })?;
         Ok(rows.collect::<Result<_, _>>()?)
+})
     }
 
     /// Returns the newest `limit` hours, oldest first.
     pub fn read_scores(&self, limit: u32) -> Result<Vec<HourlyScore>> {
-        let connection = self.connect()?;
+        self.run_query(|connection| {
         let mut query = connection.prepare(
             "SELECT * FROM (SELECT * FROM hourly_scores ORDER BY time_ms DESC LIMIT ?) ORDER BY time_ms",
         )?;
@@ -368,12 +405,33 @@ impl HistoryReader {
             })
         })?;
         Ok(rows.collect::<Result<_, _>>()?)
+})
     }
 
     /// Returns one page of CSV, with the header if `cursor` is `None`, and the cursor of the next page.
     /// No text cell starts with a client's text, so a spreadsheet takes none for a formula.
     pub fn export_page(
         &self,
+        table: HistoryTable,
+        range_ms: &Range<i64>,
+        cursor: Option<ExportCursor>,
+    ) -> Result<(Vec<u8>, Option<ExportCursor>)> {
+        let read_page = || {
+            self.run_query(|connection| Self::read_export_page(connection, table, range_ms, cursor))
+        };
+        match read_page() {
+            // A repair keeps the rowids, so `cursor` stays valid.
+            Err(error) if is_caused_by_corruption(&error) => {
+                self.repair_state.wait_for_repair(REPAIR_TIMEOUT);
+                read_page()
+                    .context("the history is damaged and not yet repaired; see the gateway's log")
+            }
+            result => result,
+        }
+    }
+
+    fn read_export_page(
+        connection: &Connection,
         table: HistoryTable,
         range_ms: &Range<i64>,
         cursor: Option<ExportCursor>,
@@ -397,7 +455,6 @@ impl HistoryReader {
         if cursor.is_none() {
             writer.write_record(["time"].into_iter().chain(columns.split(',')))?;
         }
-        let connection = self.connect()?;
         let mut query = connection.prepare(&format!(
             "SELECT time_ms, rowid, strftime('%Y-%m-%dT%H:%M:%fZ', time_ms / 1000.0, 'unixepoch'), {columns}
                 FROM {source} WHERE time_ms >= ?1 AND (time_ms > ?1 OR rowid > ?2) AND time_ms < ?3

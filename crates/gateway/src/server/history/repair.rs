@@ -1,36 +1,102 @@
 //! Replaces a damaged history with a copy of its readable rows.
 
-use super::{TABLE_NAMES, open_database};
+use super::pages::{PageFile, Row};
+use super::{TABLE_NAMES, open_database, scores};
 use anyhow::Result;
 use rusqlite::types::Value;
 use rusqlite::{Connection, ErrorCode, params_from_iter};
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
+use std::sync::{Condvar, Mutex, MutexGuard, RwLock};
+use std::time::Duration;
 
-pub(super) fn is_corruption(error: &rusqlite::Error) -> bool {
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Damage {
+    #[default]
+    None,
+    AwaitingRepair,
+    /// The copy has failed. Each attempt may fill the disk, so readers request no other.
+    Unrepaired,
+}
+
+/// Lets the readers request a repair from the writer, which itself reads only the ends of each table.
+#[derive(Default)]
+pub(in crate::server) struct RepairState {
+    damage: Mutex<Damage>,
+    damage_changed: Condvar,
+    /// Excludes readers from the renaming of the file and its write-ahead log.
+    file_lock: RwLock<()>,
+}
+
+impl RepairState {
+    fn lock_damage(&self) -> MutexGuard<'_, Damage> {
+        self.damage.lock().expect("no holder of the lock panics")
+    }
+
+    fn set_damage(&self, damage: Damage) {
+        *self.lock_damage() = damage;
+        self.damage_changed.notify_all();
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        *self.lock_damage() != Damage::None
+    }
+
+    pub(super) fn is_repair_requested(&self) -> bool {
+        *self.lock_damage() == Damage::AwaitingRepair
+    }
+
+    /// Requests a repair if `read` meets damage.
+    pub(super) fn run_read<T>(&self, read: impl FnOnce() -> Result<T>) -> Result<T> {
+        let _guard = self.file_lock.read();
+        let result = read();
+        if result.as_ref().is_err_and(is_caused_by_corruption) {
+            let mut damage = self.lock_damage();
+            if *damage == Damage::None {
+                *damage = Damage::AwaitingRepair;
+            }
+        }
+        result
+    }
+
+    pub(super) fn wait_for_repair(&self, timeout: Duration) {
+        let is_pending = |damage: &mut Damage| *damage == Damage::AwaitingRepair;
+        drop((self.damage_changed).wait_timeout_while(self.lock_damage(), timeout, is_pending));
+    }
+}
+
+fn is_corruption(error: &rusqlite::Error) -> bool {
     matches!(
         error.sqlite_error_code(),
         Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt)
     )
 }
 
+pub(super) fn is_caused_by_corruption(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(is_corruption)
+}
+
 /// Keeps the damaged file under another name. An interrupted call leaves it at `path` too.
-pub(super) fn repair_history(path: &Path) -> Result<()> {
+///
+/// A full disk may have no space for the copy. The damaged file then stays in use if it `is_writable`, and is
+/// otherwise replaced by an empty one, so that new rows are stored.
+pub(super) fn repair_history(path: &Path, state: &RepairState, is_writable: bool) -> Result<()> {
     let time_ms = nexbridge_node::read_wall_clock(None).0;
     let damaged_path = path.with_extension(format!("damaged-{time_ms}"));
     let copy_path = path.with_extension("copy");
-    log::error!(
-        "{} is damaged; keeping it as {}, and continuing with its readable rows",
-        path.display(),
-        damaged_path.display()
-    );
+    log::error!("{} is damaged; copying its readable rows", path.display());
+    let mut remaining_damage = Damage::None;
     if let Err(error) = copy_tables(path, &copy_path) {
-        // A full disk may have no space for the copy, and new rows must still be stored.
+        remaining_damage = Damage::Unrepaired;
         log::error!("cannot copy the rows of {}: {error:#}", path.display());
-        std::fs::write(&copy_path, [])?;
+        let truncation = std::fs::write(&copy_path, []);
+        if is_writable {
+            state.set_damage(remaining_damage);
+            return Ok(());
+        }
+        truncation?;
     }
+    let _guard = state.file_lock.write();
     std::fs::hard_link(path, &damaged_path)?;
     for suffix in ["-wal", "-shm"] {
         let [source, target] = [path, &damaged_path].map(|path| {
@@ -42,7 +108,12 @@ pub(super) fn repair_history(path: &Path) -> Result<()> {
             std::fs::rename(source, target)?;
         }
     }
-    Ok(std::fs::rename(copy_path, path)?)
+    std::fs::rename(copy_path, path)?;
+    log::error!("the damaged history is kept as {}", damaged_path.display());
+    state.set_damage(remaining_damage);
+    // The change of the journal mode needs the file without readers.
+    open_database(path)?;
+    Ok(())
 }
 
 fn copy_tables(path: &Path, copy_path: &Path) -> Result<()> {
@@ -51,47 +122,37 @@ fn copy_tables(path: &Path, copy_path: &Path) -> Result<()> {
     let mut copy = open_database(copy_path)?;
     // The write-ahead log would need the copy's space a second time.
     copy.pragma_update(None, "journal_mode", "DELETE")?;
+    // Closing any descriptor of the file releases SQLite's locks on it, so `pages` outlives `source`.
+    let pages = PageFile::open(path)?;
     let source = Connection::open(path)?;
     // SQLite otherwise refuses every page of a truncated file.
     source.pragma_update(None, "writable_schema", true)?;
-    let page_length = source.pragma_query_value(None, "page_size", |row| row.get(0))?;
-    let first_row_ids = list_first_row_ids(File::open(path)?, page_length);
+    let first_rows = pages.list_leaves().filter_map(|mut rows| rows.next());
+    let first_row_ids = first_rows.map(|row| row.id).chain([0]).collect();
     let transaction = copy.transaction()?;
     for table in TABLE_NAMES {
         copy_table(&source, &transaction, table, &first_row_ids)?;
     }
+    for rows in pages.list_leaves() {
+        copy_unreachable_leaf(&transaction, rows)?;
+    }
+    scores::reconcile_with_power(&transaction)?;
     Ok(transaction.commit()?)
 }
 
-/// Returns the first rowid of each leaf page of any table. SQL offers no way to find the row after a damaged page.
-/// See <https://www.sqlite.org/fileformat.html#b_tree_pages>.
-fn list_first_row_ids(mut file: File, page_length: u16) -> BTreeSet<i64> {
-    const TABLE_LEAF_TYPE: u8 = 0x0d;
-    let mut page = vec![0; page_length.into()];
-    let mut row_ids = BTreeSet::from([0]);
-    while file.read_exact(&mut page).is_ok() {
-        if page[0] == TABLE_LEAF_TYPE
-            && let Some(cell) = page.get(u16::from_be_bytes([page[8], page[9]]).into()..)
-        {
-            // A cell starts with two varints: the payload's length, and the rowid.
-            let varint = cell.split_inclusive(|byte| *byte < 0x80).nth(1);
-            let bytes = varint.unwrap_or_default().iter();
-            row_ids.insert(bytes.fold(0, |value, byte| value << 7 | i64::from(byte & 0x7f)));
-        }
-    }
-    row_ids
-}
-
-/// After a damaged page, it continues at the next of `first_row_ids`.
+/// Copies what SQL reaches, which includes the write-ahead log. After a damaged page, it continues at the next of
+/// `first_row_ids`.
 fn copy_table(
     source: &Connection,
     copy: &Connection,
     table: &str,
     first_row_ids: &BTreeSet<i64>,
 ) -> Result<()> {
-    let mut select = source.prepare(&format!(
-        "SELECT rowid, * FROM {table} WHERE rowid >= ? ORDER BY rowid"
-    ))?;
+    let query = format!("SELECT rowid, * FROM {table} WHERE rowid >= ? ORDER BY rowid");
+    // The header or the schema is damaged.
+    let Ok(mut select) = source.prepare(&query) else {
+        return Ok(());
+    };
     let column_count = select.column_count();
     let mut insert = copy.prepare(&format!(
         "INSERT OR IGNORE INTO {table} (rowid, {}) VALUES ({})",
@@ -117,6 +178,47 @@ fn copy_table(
             if let Ok(values) = values.collect::<Result<Vec<_>, _>>() {
                 insert.execute(params_from_iter(values))?;
             }
+        }
+    }
+    Ok(())
+}
+
+/// Copies the `rows` of one leaf page, unless `copy_table` has reached it. A leaf does not name its table, but the
+/// tables' column types differ.
+fn copy_unreachable_leaf(copy: &Connection, rows: impl Iterator<Item = Row>) -> Result<()> {
+    use Value::{Blob, Integer, Null, Text};
+    for Row { id, mut values } in rows {
+        let (target, column_count) = match values[..] {
+            [Null, Integer(_), Integer(_), Integer(_), Integer(_)] => ("scores", 5),
+            [Null, Integer(_), _, _, _, _, ..] => ("power", 9),
+            [Integer(_), Text(_), Text(_), Text(_)] => {
+                ("events (rowid, time_ms, kind, message, site_ids)", 5)
+            }
+            [
+                Integer(_),
+                Integer(_),
+                Text(_),
+                _,
+                Blob(_),
+                Text(_),
+                Text(_),
+            ] => (
+                "commands (rowid, time_ms, sequence, kind, power_w, operator_key, source, outcome)",
+                8,
+            ),
+            _ => continue,
+        };
+        match values[0] {
+            Null => values[0] = Integer(id),
+            _ => values.insert(0, Integer(id)),
+        }
+        values.resize(column_count, Null);
+        let mut insert = copy.prepare_cached(&format!(
+            "INSERT OR IGNORE INTO {target} VALUES ({})",
+            vec!["?"; column_count].join(", ")
+        ))?;
+        if insert.execute(params_from_iter(values))? == 0 {
+            break;
         }
     }
     Ok(())

@@ -2,7 +2,7 @@
 
 use super::{HOUR_MS, RETENTION_MS};
 use anyhow::Result;
-use rusqlite::{Connection, params};
+use rusqlite::{Connection, OptionalExtension, params};
 use std::ops::Range;
 
 const UPSERT: &str = "INSERT INTO scores VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE SET
@@ -44,6 +44,10 @@ pub(super) fn remove_unmeasured_second(
 ///
 /// It waits for a measurement, because only then is `time_ms` known to be the fleet's time.
 pub(super) fn add_missed_commands(connection: &Connection, time_ms: u64) -> Result<()> {
+    let scored_until_ms = (connection.prepare_cached("DELETE FROM scored_gap RETURNING end_ms")?)
+        .query_row([], |row| row.get(0))
+        .optional()?
+        .unwrap_or(0);
     let mut query = connection.prepare_cached(
         "SELECT time_ms, commanded_w, shortfall_w IS NOT NULL, is_command_known IS 1 FROM power
             WHERE time_ms < ? AND time_ms >= ? ORDER BY time_ms DESC",
@@ -54,7 +58,8 @@ pub(super) fn add_missed_commands(connection: &Connection, time_ms: u64) -> Resu
         let (row_ms, command_w, is_measured, is_known): (i64, i64, bool, bool) = row.try_into()?;
         if command_w != 0 && row_ms + 1000 < end_ms {
             let end_ms = find_command_end(connection, row_ms..end_ms)?;
-            add_undelivered_command(connection, row_ms + 1000..end_ms, command_w)?;
+            let start_ms = (row_ms + 1000).max(scored_until_ms);
+            add_undelivered_command(connection, start_ms..end_ms, command_w)?;
         }
         if command_w != 0 || is_known {
             end_ms = row_ms;
@@ -91,5 +96,66 @@ fn add_undelivered_command(
             .execute([hour_ms, energy_j, energy_j, missing_s, missing_s])?;
         range_ms.start = end_ms;
     }
+    Ok(())
+}
+
+/// Makes `scores` and `power` agree after a repair, in which each may have lost other rows.
+pub(super) fn reconcile_with_power(connection: &Connection) -> Result<()> {
+    // Until it is dropped, this table hides the other from the functions above.
+    connection.execute_batch(
+        "CREATE TEMP TABLE scores (time_ms INTEGER PRIMARY KEY, commanded_j, deviation_j, recorded_s, unmeasured_s)",
+    )?;
+    let hours_ms: Vec<i64> = (connection.prepare("SELECT time_ms FROM main.scores ORDER BY 1")?)
+        .query_map([], |row| row.get(0))?
+        .collect::<Result<_, _>>()?;
+    let mut start_ms = 0;
+    for end_ms in hours_ms.iter().copied().chain([i64::MAX]) {
+        if start_ms < end_ms {
+            compute_temporary_scores(connection, start_ms..end_ms)?;
+            connection.execute(
+                "INSERT INTO main.scores SELECT * FROM temp.scores WHERE time_ms >= ? AND time_ms < ?",
+                [start_ms, end_ms],
+            )?;
+        }
+        start_ms = end_ms.saturating_add(HOUR_MS as i64);
+    }
+    if let Some(&hour_ms) = hours_ms.last() {
+        store_scored_gap(connection, hour_ms)?;
+    }
+    Ok(connection.execute_batch("DROP TABLE temp.scores")?)
+}
+
+/// Fills `temp.scores` from `power`. Only its hours in `range_ms` are complete.
+fn compute_temporary_scores(connection: &Connection, range_ms: Range<i64>) -> Result<()> {
+    connection.execute("DELETE FROM temp.scores", [])?;
+    let mut query = connection.prepare(
+        "SELECT time_ms, coalesce(shortfall_w + delivered_w, commanded_w), shortfall_w FROM power
+            WHERE time_ms >= ? ORDER BY time_ms",
+    )?;
+    let mut rows = query.query([range_ms.start])?;
+    while let Some(row) = rows.next()? {
+        let (time_ms, command_w, shortfall_w): (i64, _, Option<i64>) = row.try_into()?;
+        add_second(connection, time_ms as u64, command_w, shortfall_w)?;
+        if shortfall_w.is_some() {
+            add_missed_commands(connection, time_ms as u64)?;
+            if time_ms >= range_ms.end {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// If `hour_ms`, the newest hour, counts seconds after the newest row of `power`, their rows are lost. Stores their
+/// end, so that the next measurement does not count them again.
+fn store_scored_gap(connection: &Connection, hour_ms: i64) -> Result<()> {
+    compute_temporary_scores(connection, hour_ms..hour_ms.saturating_add(HOUR_MS as i64))?;
+    connection.execute(
+        "INSERT INTO scored_gap SELECT max(?1, coalesce((SELECT max(time_ms) + 1000 FROM power), 0)) + 1000 * lost_s
+            FROM (SELECT recorded_s - coalesce((SELECT recorded_s FROM temp.scores WHERE time_ms = ?1), 0) AS lost_s
+                FROM main.scores WHERE time_ms = ?1)
+            WHERE lost_s > 0 AND NOT EXISTS (SELECT 1 FROM power WHERE time_ms >= ?1 + ?2)",
+        [hour_ms, HOUR_MS as i64],
+    )?;
     Ok(())
 }

@@ -1,3 +1,5 @@
+mod damage;
+
 use super::*;
 
 const START_MS: u64 = 1_800_000_000_000;
@@ -56,7 +58,7 @@ fn score_counts_each_second_once_and_unmeasured_commands_as_undelivered() {
         })
         .collect();
     for half in records.chunks(3_611) {
-        HistoryWriter::open(directory.path())
+        HistoryWriter::open(directory.path(), Arc::default())
             .unwrap()
             .append_records(half)
             .unwrap();
@@ -92,7 +94,7 @@ fn file_without_ages_keeps_its_rows_and_stores_the_ages_of_new_ones() {
     let statements = format!("{SCHEMA} INSERT INTO power VALUES ({START_MS}, 5, 4, 1, 0, 0);");
     let connection = Connection::open(directory.path().join(FILE_NAME)).unwrap();
     connection.execute_batch(&statements).unwrap();
-    HistoryWriter::open(directory.path())
+    HistoryWriter::open(directory.path(), Arc::default())
         .unwrap()
         .append_records(&[build_status(START_MS + 1_000, 5, Some(5))])
         .unwrap();
@@ -108,7 +110,7 @@ fn file_without_ages_keeps_its_rows_and_stores_the_ages_of_new_ones() {
 #[test]
 fn rows_are_kept_for_13_months_and_then_deleted() {
     let directory = tempfile::tempdir().unwrap();
-    let mut writer = HistoryWriter::open(directory.path()).unwrap();
+    let mut writer = HistoryWriter::open(directory.path(), Arc::default()).unwrap();
     writer
         .append_records(&[Record::Event(build_event(START_MS))])
         .unwrap();
@@ -135,7 +137,7 @@ fn rows_are_kept_for_13_months_and_then_deleted() {
 fn export_has_every_row_of_one_millisecond_once() {
     let directory = tempfile::tempdir().unwrap();
     let records = Vec::from_iter((0..4_500).map(|_| Record::Event(build_event(START_MS))));
-    HistoryWriter::open(directory.path())
+    HistoryWriter::open(directory.path(), Arc::default())
         .unwrap()
         .append_records(&records)
         .unwrap();
@@ -160,7 +162,7 @@ fn events_of_the_first_release_are_imported_once_and_a_damaged_file_is_set_aside
         std::fs::write(directory.path().join(name), content).unwrap();
     }
     for _ in 0..2 {
-        HistoryWriter::open(directory.path()).unwrap();
+        HistoryWriter::open(directory.path(), Arc::default()).unwrap();
         let events = HistoryReader::new(directory.path()).read_events(10, false);
         assert_eq!(events.unwrap(), [build_event(1), build_event(3)]);
     }
@@ -212,7 +214,7 @@ fn command_counts_as_undelivered_while_the_gateway_is_down_or_cut_off() {
         let [before, after] =
             [3_400..3_500, 3_900..4_000].map(|range_s| build_statuses(range_s, 800, Some(800)));
         for records in [before, gap_records, after] {
-            HistoryWriter::open(directory.path())
+            HistoryWriter::open(directory.path(), Arc::default())
                 .unwrap()
                 .append_records(&records)
                 .unwrap();
@@ -246,7 +248,7 @@ fn history_of_release_0_2_0_keeps_its_rows_and_takes_new_ones() {
     );
     std::fs::copy(fixture_path, directory.path().join(FILE_NAME)).unwrap();
     for time_ms in [1_799_529_520_000, 1_799_529_521_000] {
-        HistoryWriter::open(directory.path())
+        HistoryWriter::open(directory.path(), Arc::default())
             .unwrap()
             .append_records(&[build_status(time_ms, 5, Some(5))])
             .unwrap();
@@ -274,7 +276,7 @@ fn damaged_page_costs_only_its_own_rows_and_no_later_one() {
     let path = directory.path().join(FILE_NAME);
     let mut records = build_statuses(0..ROW_COUNT);
     records.push(Record::Event(build_event(START_MS)));
-    let open_writer = || HistoryWriter::open(directory.path()).unwrap();
+    let open_writer = || HistoryWriter::open(directory.path(), Arc::default()).unwrap();
     open_writer().append_records(&records).unwrap();
     let expected_rows = export_table(directory.path(), HistoryTable::Power);
 
@@ -318,7 +320,7 @@ fn rows_that_a_fast_clock_has_dated_block_and_delete_no_measurement() {
             .chain(build_statuses(8..12, offset_ms, None))
             .chain(build_statuses(10..20, 0, Some(3_600)))
             .collect();
-        let mut writer = HistoryWriter::open(directory.path()).unwrap();
+        let mut writer = HistoryWriter::open(directory.path(), Arc::default()).unwrap();
         writer.append_records(&records).unwrap();
         let rows = export_table(directory.path(), HistoryTable::Power);
         let measured_rows = rows.iter().filter(|row| row.contains(",3600,3600,"));
@@ -328,53 +330,4 @@ fn rows_that_a_fast_clock_has_dated_block_and_delete_no_measurement() {
             ["2027-01-15T08:00:00.000Z,1,20,0,20,0"]
         );
     }
-}
-
-/// Stores 3,000 delivered seconds, overwrites the page of `power` that `clause` selects, and stores one more.
-fn continue_damaged_history(clause: &str) -> tempfile::TempDir {
-    let directory = tempfile::tempdir().unwrap();
-    let append_statuses = |range_s: Range<u64>| {
-        let records = range_s.map(|time_s| build_status(START_MS + time_s * 1000, 5, Some(5)));
-        let mut writer = HistoryWriter::open(directory.path()).unwrap();
-        writer.append_records(&Vec::from_iter(records)).unwrap();
-    };
-    append_statuses(0..3_000);
-    let path = directory.path().join(FILE_NAME);
-    let query = format!("SELECT pgoffset, pgsize FROM dbstat WHERE name = 'power' {clause}");
-    let (offset, length): (u32, u32) = (Connection::open(&path).unwrap())
-        .query_row(&query, [], |row| row.try_into())
-        .unwrap();
-    let mut content = std::fs::read(&path).unwrap();
-    content[offset as usize..][..length as usize].fill(0);
-    std::fs::write(&path, content).unwrap();
-    append_statuses(3_000..3_001);
-    directory
-}
-
-#[test]
-#[should_panic(expected = "the score counts seconds twice")]
-fn known_issue_repair_counts_the_lost_seconds_twice() {
-    let directory = continue_damaged_history("ORDER BY path DESC");
-    let scores = HistoryReader::new(directory.path()).read_scores(1).unwrap();
-    assert_eq!(
-        scores[0].recorded_s, 3_001,
-        "the score counts seconds twice"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the export fails")]
-fn known_issue_damaged_middle_page_blocks_the_export() {
-    let directory = continue_damaged_history("ORDER BY path LIMIT 1 OFFSET 3");
-    let reader = HistoryReader::new(directory.path());
-    let page = reader.export_page(HistoryTable::Power, &(0..i64::MAX), None);
-    assert!(page.is_ok(), "the export fails");
-}
-
-#[test]
-#[should_panic(expected = "intact rows are not copied")]
-fn known_issue_damaged_root_page_costs_the_whole_table() {
-    let directory = continue_damaged_history("AND path = '/'");
-    let line_count = export_table(directory.path(), HistoryTable::Power).len();
-    assert_eq!(line_count, 3_002, "intact rows are not copied");
 }
