@@ -15,10 +15,11 @@
 rows would replace true scores by undelivered time. SQLite's recovery extension is not in the bundled library.
 
 **Tests.** `history/tests/damage.rs` and `failed_merge_reports_the_first_gateways_error_or_else_its_own`. They replace three expected
-failures. The tester's three cases pass on real processes. There, 400,000 rows were repaired and exported in 3.5 s.
+failures, and I saw each test of a fix fail with that fix disabled. The tester's three cases pass on real processes. There, 400,000 rows were repaired and exported in 3.5 s.
 
 **Cost.** A read can now start the copy, which delays the gateway's other writes. The file has one more table, which 0.2.0 ignores.
 Freed pages are zeroed. The end of the counted seconds is derived from their number, so it is early if they had an idle outage.
+A restart within the last lost second counts that one twice.
 
 **Open.** Run on a nearly full tmpfs: a file that takes new rows stays in use with a warning. Any other is replaced by an empty one, now with
 a warning too, and only the damaged file has the old rows (`repair_on_a_full_disk`). A copy in place would risk the only readable rows.

@@ -29,6 +29,8 @@ about a quarter (computed), whereas the figure must be within 5% of what the fle
 
 The figure is 1% lower on average in fleets of up to 25 sites. A site has one more private file.
 
+[A later change](level-from-both-directions.md) widened the steps of small fleets.
+
 ## What remains
 
 Among N sites, two figures that are each within 5% give the level to about N times 5% of the mean. The expected failure

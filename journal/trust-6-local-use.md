@@ -39,3 +39,5 @@ its excess is suspended two audits after its sign has lasted 10 s, and one whose
 ## What remains
 
 During a cap, nobody covers the excess. `fleet set-ratings` with the true ratings ends that.
+Status omits it too (`known_issue_metered_power_includes_the_excess_of_a_capped_site`). A true excess with a wrong grid meter and a false excess
+with a right one give the gateway the same sums and readings, so it raises the critical alarm and states no uncontrolled power.

@@ -100,6 +100,24 @@ mod tests {
         );
     }
 
+    /// A site that loses its key and both copies of its seeds draws a second offset, and the totals show the difference.
+    #[test]
+    #[should_panic(expected = "the difference gives the offset")]
+    fn known_issue_second_offset_keeps_the_error_bound() {
+        const SITE_COUNT: u8 = 128;
+        let squared_errors = (0..SITE_COUNT).map(|index| {
+            let [old, new] = [index, index + SITE_COUNT]
+                .map(|byte| ChargeOffset::from_secret(&SecretKey::from_bytes([byte; 32])).0);
+            let estimate = (new - old) / 2.0;
+            (estimate - new).powi(2)
+        });
+        let error_points = (squared_errors.sum::<f64>() / f64::from(SITE_COUNT)).sqrt();
+        assert!(
+            error_points >= 0.5,
+            "the difference gives the offset to {error_points} points"
+        );
+    }
+
     #[test]
     fn debug_output_contains_no_value() {
         let offset = ChargeOffset::from_secret(&SecretKey::from_bytes([1; 32]));

@@ -36,7 +36,7 @@ pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBAL
 pub use quantity::OfferQuantity;
 pub use reservation::Reservation;
 pub use schedule::Lease;
-pub use sustain::compute_noise_site_count;
+pub use sustain::{compute_noise_bound, compute_noise_site_count, discount_sustainable_power};
 pub use timing::LeaseTiming;
 
 /// A power of 1 W per Wh of capacity moves the charge level by one point in this time.

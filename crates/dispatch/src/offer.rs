@@ -209,6 +209,7 @@ impl FleetTotals {
                     .min(decode_lane(FINAL_RATING_LANE))
                     .max(decode_lane(CONTINUOUS_RATING_LANE)),
             ),
+            continuous_power: Power(decode_lane(CONTINUOUS_RATING_LANE)),
             available_charge: -lowest,
             available_discharge: highest,
             site_count: self.get_site_count(),

@@ -7,12 +7,16 @@
 //!
 //! Levels are in points above empty for a discharge, and below full for a charge.
 
-use nexbridge_types::Energy;
 use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
+use nexbridge_types::{Energy, FleetParameters, Power, RoundReport};
 
 /// The share of the energy that is lost when a site takes it from the others and returns it.
 const ROUND_TRIP_LOSS: f64 = 0.1;
 
+/// Times the root of the site count, the bound of a site's relative noise. The total then has a
+/// standard deviation of about 0.8%.
+const NOISE_PER_ROOT_SITE: f64 = 0.012;
+const MAX_NOISE: f64 = 0.4;
 /// A site with up to this multiple of the mean capacity has the noise of an average site.
 const MAX_CAPACITY_MULTIPLE: u64 = 4;
 
@@ -23,6 +27,24 @@ pub fn compute_noise_site_count(site_count: u32, total_capacity: Energy, capacit
     let max_count = (total_capacity.0.unsigned_abs()).saturating_mul(MAX_CAPACITY_MULTIPLE)
         / capacity.0.unsigned_abs().max(1);
     max_count.clamp(1, site_count.max(1).into()) as u32
+}
+
+/// Returns the largest share by which the privacy noise changes a site's part.
+pub fn compute_noise_bound(site_count: u32) -> f64 {
+    (NOISE_PER_ROOT_SITE * f64::from(site_count).sqrt()).min(MAX_NOISE)
+}
+
+/// Returns the sustainable power of `report` without the overstatement that is possible because sites are absent.
+/// The noise is sized to cancel in the whole fleet, and cancels less in a part of it.
+pub fn discount_sustainable_power(report: &RoundReport, parameters: &FleetParameters) -> Power {
+    let enrolled_count = f64::from(parameters.site_count);
+    let share = report.in_service_capacity.0 as f64 / parameters.total_capacity.0.max(1) as f64;
+    let in_service_count = (share * enrolled_count).min(report.site_count.into());
+    // Three standard deviations of the mean of uniform values from -1 to 1, or its maximum.
+    let compute_max_mean = |count: f64| (3.0 / count).sqrt().min(1.0);
+    let excess = (compute_max_mean(in_service_count) - compute_max_mean(enrolled_count)).max(0.0);
+    let divisor = 1.0 + excess * compute_noise_bound(parameters.site_count);
+    Power((report.sustainable_power.0 as f64 / divisor) as i64).max(report.continuous_power)
 }
 
 /// Returns the end level for the capacity-weighted moments of the owners' reserves. It is the common reserve

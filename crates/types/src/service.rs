@@ -113,6 +113,8 @@ pub struct RoundReport {
     pub gross_power: Power,
     /// The magnitude that the sites can sustain for `sustained_period`.
     pub sustainable_power: Power,
+    /// The part of it from the sites that last that long at full power. It has no privacy noise.
+    pub continuous_power: Power,
     pub sustained_period: SustainedPeriod,
     /// A magnitude.
     pub available_charge: Power,

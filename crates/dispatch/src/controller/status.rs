@@ -5,7 +5,7 @@ use super::Controller;
 use crate::SECONDS_PER_POINT_AT_1C;
 use crate::disclosure::compute_hidden_distance;
 use crate::offer::*;
-use crate::sustain::{Trajectory, compute_end_level};
+use crate::sustain::{Trajectory, compute_end_level, compute_noise_bound};
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{Instant, SecretKey};
 
@@ -17,10 +17,6 @@ const ENERGY_RESERVE: f64 = 0.015;
 const END_LEVEL_TOLERANCE_PERCENT: f64 = 0.05;
 /// A site reduces its power this long before it would reach a charge limit.
 const TAPER_TIME_S: f64 = 10.0;
-/// Times the root of the site count, the bound of a site's relative noise. The total then has a
-/// standard deviation of about 0.8%.
-const NOISE_PER_ROOT_SITE: f64 = 0.012;
-const MAX_NOISE: f64 = 0.4;
 
 /// A secret from -1 to 1 for each [`SustainedPeriod`]. It scales the site's sustainable power, so that
 /// the step of the total when the site joins does not give its level. It is the same in every run, so
@@ -109,8 +105,7 @@ impl Controller {
             forward_speed: ratings.get_limit(sign) / watts_per_point,
             backward_speed: ratings.get_limit(-sign) / watts_per_point,
         };
-        let bound = (NOISE_PER_ROOT_SITE * f64::from(site_count).sqrt()).min(MAX_NOISE);
-        let noise = bound * self.status_noise.0[period as usize];
+        let noise = compute_noise_bound(site_count) * self.status_noise.0[period as usize];
         let power = (trajectory.compute_delivery() * watts_per_point).min(range.get_limit(sign));
         offer.lanes[SUSTAINABLE_POWER_LANE] = unit.encode(power * (1.0 + noise));
         let rating = unit.encode(ratings.get_limit(sign));

@@ -22,7 +22,7 @@ use admission::Admission;
 use commands::CommandTimeline;
 use events::EventDetector;
 use nexbridge_audit::AuditHandle;
-use nexbridge_dispatch::READING_AGE;
+use nexbridge_dispatch::{READING_AGE, discount_sustainable_power};
 use nexbridge_membership::CensusResult;
 use nexbridge_protocol::{Node, SetpointError};
 use nexbridge_types::service::SustainedPeriod;
@@ -196,7 +196,7 @@ impl FleetView {
                 )
             });
         self.sustainable_powers[report.sustained_period as usize] =
-            Some((report.sustainable_power, now));
+            Some((discount_sustainable_power(&report, &self.parameters), now));
         self.round = Some(Round {
             report,
             received_at: now,

@@ -1,6 +1,7 @@
 mod events;
 mod outages;
 mod shortfall;
+mod sustainable;
 
 use super::*;
 use crate::api::{BalancingState, Severity, Status};

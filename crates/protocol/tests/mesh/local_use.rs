@@ -30,3 +30,18 @@ fn capped_site_reports_only_the_power_that_it_can_prove() {
     let network = run_local_use(3, ServiceOutput::CapReportedPower(true));
     network.assert_power([0, 1, 2, 4, 5, 6, 7], 3_250_000);
 }
+
+#[test]
+#[should_panic(expected = "the metered power omits the excess")]
+fn known_issue_metered_power_includes_the_excess_of_a_capped_site() {
+    let network = run_local_use(3, ServiceOutput::CapReportedPower(true));
+    let report = network.hosts[GATEWAY_INDEX].observer.round.unwrap();
+    let others_w: i64 = [0, 1, 2, 4, 5, 6, 7]
+        .map(|index| network.hosts[index].power.0)
+        .iter()
+        .sum();
+    assert!(
+        (report.metered_power.0 - (others_w - 4_000_000)).abs() <= 20_000,
+        "the metered power omits the excess"
+    );
+}

@@ -137,7 +137,7 @@ impl Service for PoolService {
                 .queued_length
                 .fetch_add(payload.len(), Ordering::Relaxed);
         }
-        self.send_input(Input::Event(now, event.clone()));
+        self.send_input(Input::Event(now, Box::new(event.clone())));
     }
 
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
@@ -241,13 +241,7 @@ mod tests {
         assert!(service.poll_output(now).is_none());
         assert!(matches!(
             input_receiver.try_recv(),
-            Ok(Input::Event(
-                _,
-                ServiceEvent::LinkUp {
-                    peer: NodeId(3),
-                    ..
-                }
-            ))
+            Ok(Input::Event(_, event)) if matches!(*event, ServiceEvent::LinkUp { peer: NodeId(3), .. })
         ));
     }
 }

@@ -38,7 +38,7 @@ pub(super) fn choose_thread_count() -> NonZeroUsize {
 pub(super) type Job = Box<dyn FnOnce(&mut Pool<DiskStore>) -> io::Result<()> + Send>;
 
 pub(super) enum Input {
-    Event(Instant, ServiceEvent),
+    Event(Instant, Box<ServiceEvent>),
     Job(Job),
     /// The queue has dropped a gateway's message, which the log expects to arrive.
     Overflow,
@@ -214,24 +214,24 @@ impl Worker {
             // After an error, the remaining events are still accounted for.
             for input in Vec::from_iter(first.into_iter().chain(self.inputs.try_iter())) {
                 match input {
-                    Input::Event(_, ServiceEvent::Message { peer, payload })
-                        if !peer.is_gateway() =>
-                    {
-                        self.shared
-                            .queued_length
-                            .fetch_sub(payload.len(), Ordering::Relaxed);
-                        self.site_messages.push(peer, payload);
-                    }
-                    Input::Event(time, event) => {
-                        self.account_for_event(&event);
-                        // Only a round's time matters. Any other would shorten the log's timeouts.
-                        let now = if matches!(event, ServiceEvent::Round(_)) {
-                            time
-                        } else {
-                            read_clock()
-                        };
-                        outcome = outcome.and_then(|()| pool.process_event(now, &event));
-                    }
+                    Input::Event(time, event) => match *event {
+                        ServiceEvent::Message { peer, payload } if !peer.is_gateway() => {
+                            self.shared
+                                .queued_length
+                                .fetch_sub(payload.len(), Ordering::Relaxed);
+                            self.site_messages.push(peer, payload);
+                        }
+                        event => {
+                            self.account_for_event(&event);
+                            // Only a round's time matters. Any other would shorten the log's timeouts.
+                            let now = if matches!(event, ServiceEvent::Round(_)) {
+                                time
+                            } else {
+                                read_clock()
+                            };
+                            outcome = outcome.and_then(|()| pool.process_event(now, &event));
+                        }
+                    },
                     Input::Job(job) => jobs.push(job),
                     Input::Overflow => {
                         outcome =
