@@ -289,6 +289,19 @@ mod tests {
             ("2027-10-31 04:00-05:00,5", true, "may be a period"),
             ("2027-10-31 23:00-00:00,5", false, "may be a period"),
             ("2027-10-31 08-09,5", true, "may be a period"),
+            ("2027-10-31 22:00-06:00,5", true, "may be a period"),
+            ("2027-10-31 22:00-06:00,5", false, "may be a period"),
+            ("2027-10-31 06:00-06:00,5", true, "may be a period"),
+            (
+                "2027-10-31 06:00-12:00,5\n2027-10-31 22:00-06:00,6",
+                false,
+                "line 2",
+            ),
+            (
+                "2027-10-31T08:00+01:00[+09:00],5",
+                true,
+                "offset that its time zone does not have",
+            ),
             ("2027-10-31 1000-1012,5", true, "may be a period"),
             (
                 "2027-10-31T08:00[Nowhere/City],5",
@@ -377,6 +390,14 @@ mod tests {
             let text = format!("start_time,{header}\n2027-10-31T00:00Z,12.5\n");
             assert!(read_changes(&text, false).is_err(), "{header}");
         }
+    }
+
+    #[test]
+    fn argument_with_a_western_offset_is_a_time_unless_the_zone_contradicts_it() {
+        let parse = |text, zone| StartTime::parse(text, zone).map(|time| time.earlier);
+        let expected = parse("2027-02-01T18:00Z", None).unwrap();
+        assert_eq!(parse("2027-02-01 13:00-05:00", None), Ok(expected));
+        assert!(parse("2027-02-01 22:00-06:00", Some(&TimeZone::UTC)).is_err());
     }
 
     #[test]

@@ -7,6 +7,7 @@ use jiff::tz::{Offset, TimeZone};
 use nexbridge_gateway::quantity::find_named_zone;
 use nexbridge_settlement::{Interval, Schedule};
 use nexbridge_types::FleetTime;
+use std::collections::BTreeMap;
 
 /// No time zone is further west.
 const MIN_OFFSET_S: i32 = -12 * 3600;
@@ -51,7 +52,8 @@ fn select_rival_format(texts: &[String]) -> Option<&'static str> {
 enum Suffix {
     Offset,
     PeriodEnd,
-    Ambiguous,
+    /// Has the start and the end that it would have as a period.
+    Ambiguous([DateTime; 2]),
 }
 
 /// Returns `None` unless `text` ends like a negative UTC offset.
@@ -69,14 +71,29 @@ fn classify_suffix(text: &str, zone: Option<&TimeZone>) -> Option<Suffix> {
     // Both ends of a period have the same format, and a space precedes them.
     let has_period_format = (start_text.rsplit_once(' '))
         .is_some_and(|(_, time_text)| time_text.len() == end_text.len());
-    let is_ascending = end > start || end == Time::MIN;
-    if has_period_format
-        && is_ascending
-        && zone.is_none_or(|zone| zone.to_offset(timestamp) != offset)
-    {
-        return Some(Suffix::Ambiguous);
+    if has_period_format && zone.is_none_or(|zone| zone.to_offset(timestamp) != offset) {
+        let date = pieces.date();
+        let end_date = if end < start {
+            date.tomorrow().ok()?
+        } else {
+            date
+        };
+        return Some(Suffix::Ambiguous([
+            date.to_datetime(start),
+            end_date.to_datetime(end),
+        ]));
     }
     Some(Suffix::Offset)
+}
+
+/// Whether some text cannot be a period, by its format or because another one would end with it.
+fn has_negative_offsets(texts: &[String]) -> bool {
+    let mut starts = BTreeMap::new();
+    texts.iter().any(|text| match classify_suffix(text, None) {
+        Some(Suffix::Offset) => true,
+        Some(Suffix::Ambiguous([start, end])) => *starts.entry(end).or_insert(start) != start,
+        Some(Suffix::PeriodEnd) | None => false,
+    })
 }
 
 /// What the unambiguous times of a file show about its other times.
@@ -90,8 +107,7 @@ impl Conventions {
     pub fn from_texts(texts: &[String]) -> Self {
         Self {
             rival_format: select_rival_format(texts),
-            has_offsets: (texts.iter())
-                .any(|text| classify_suffix(text, None) == Some(Suffix::Offset)),
+            has_offsets: has_negative_offsets(texts),
         }
     }
 }
@@ -105,7 +121,12 @@ pub struct StartTime {
 
 impl StartTime {
     pub fn parse(text: &str, zone: Option<&TimeZone>) -> Result<Self, &'static str> {
-        Self::parse_with_format(text, zone, Conventions::from_texts(&[text.to_owned()]))
+        let mut conventions = Conventions::from_texts(&[text.to_owned()]);
+        // No other row can show that `13:00-05:00` is no period, and an argument names one time.
+        if let (Some(Suffix::Ambiguous([start, end])), None) = (classify_suffix(text, zone), zone) {
+            conventions.has_offsets = end.time() <= start.time() && end.time() != Time::MIN;
+        }
+        Self::parse_with_format(text, zone, conventions)
     }
 
     pub fn parse_with_format(
@@ -115,12 +136,13 @@ impl StartTime {
     ) -> Result<Self, &'static str> {
         let suffix = classify_suffix(text, zone);
         if suffix == Some(Suffix::PeriodEnd)
-            || suffix == Some(Suffix::Ambiguous) && !conventions.has_offsets
+            || matches!(suffix, Some(Suffix::Ambiguous(_))) && !conventions.has_offsets
         {
             return Err(
                 "may be a period instead of a time with a UTC offset; remove the period's end, or put a T between the date and the time",
             );
         }
+        let named_zone = find_named_zone(text)?;
         let convert = |time: Timestamp| FleetTime(time.as_millisecond().max(0).cast_unsigned());
         if let Ok(time) = text.parse().map(convert) {
             return Ok(Self {
@@ -133,7 +155,6 @@ impl StartTime {
             .or_else(|| formats.find_map(|format| parse_local_time(text, format)))
             .filter(|local: &DateTime| local.year() >= 1970)
             .ok_or("is not a time such as 2027-01-31 08:00+01:00, with a four-digit year and no doubt about day and month")?;
-        let named_zone = find_named_zone(text)?;
         let zone = (named_zone.as_ref().or(zone))
             .ok_or("has no UTC offset; append one such as Z or +01:00, or pass --time-zone")?;
         let candidates = zone.to_ambiguous_timestamp(local);

@@ -1,6 +1,6 @@
 //! Power, energy and times as operators type and read them.
 
-use jiff::fmt::temporal::Pieces;
+use jiff::fmt::temporal::{Pieces, PiecesOffset};
 use jiff::tz::TimeZone;
 use nexbridge_types::Power;
 use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
@@ -78,11 +78,20 @@ pub fn parse_time(text: &str) -> Result<i64, String> {
         .map_err(|_| "expected a date or time such as 2027-01-31 or 2027-01-31T08:00+01:00".into())
 }
 
-/// Returns the zone of a time such as `2027-01-31T08:00[Asia/Tokyo]`, which parsing a civil time discards.
+/// Returns the zone of a time such as `2027-01-31T08:00[Asia/Tokyo]`, which parsing a civil time or a
+/// timestamp discards. A numeric offset must be that of the zone.
 pub fn find_named_zone(text: &str) -> Result<Option<TimeZone>, &'static str> {
-    Pieces::parse(text).map_or(Ok(None), |pieces| {
-        (pieces.to_time_zone()).map_err(|_| "names an unknown time zone")
-    })
+    let Ok(pieces) = Pieces::parse(text) else {
+        return Ok(None);
+    };
+    let zone = (pieces.to_time_zone()).map_err(|_| "names an unknown time zone")?;
+    if let (Some(zone), Some(offset), Ok(time)) = (&zone, pieces.to_numeric_offset(), text.parse())
+        && pieces.offset() != Some(PiecesOffset::Zulu)
+        && zone.to_offset(time) != offset
+    {
+        return Err("has a UTC offset that its time zone does not have at that time");
+    }
+    Ok(zone)
 }
 
 #[cfg(test)]
@@ -95,6 +104,9 @@ mod tests {
         let expected = parse_time("2027-01-31T09:00Z");
         assert_eq!(parse_time("2027-01-31T18:00[+09:00]"), expected);
         assert!(parse_time("2027-01-31T18:00[Nowhere/City]").is_err());
+        assert_eq!(parse_time("2027-01-31T18:00+09:00[+09:00]"), expected);
+        assert_eq!(parse_time("2027-01-31T09:00Z[+09:00]"), expected);
+        assert!(parse_time("2027-01-31T18:00+01:00[+09:00]").is_err());
     }
 
     #[test]

@@ -1,0 +1,9 @@
+# A night tariff's end was read as a UTC offset
+
+- **Found by** a model tester of the operator's tools.
+- **Symptom.** `2027-01-11 22:00-06:00` started at 04:00 UTC, also with `--time-zone`, and made the other rows' periods pass as offsets. `08:00+01:00[Asia/Tokyo]` ignored its zone.
+- **Cause.** Only an ascending pair of times could be a period. Parsing a timestamp discards its zone.
+- **Fix.** Any pair in one format may be a period. A file has offsets if a row has another format, or two rows would end at the same time. An offset that contradicts its zone is refused.
+- **Tests.** `doubtful_rows_are_refused_with_their_cause`, `time_that_names_its_zone_is_not_read_as_utc`
+- **Real processes.** `prices import` refuses both rows with their cause, and still reads a day of hourly rows with the offset -05:00. I saw both tests fail without the fix.
+- **Cost.** A file with one row per day like `2027-01-11 13:00-05:00` needs a `T` or a matching `--time-zone`.
