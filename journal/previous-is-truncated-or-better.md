@@ -6,9 +6,9 @@
 
 **Cause.** Nothing checked that the rows balance. A [settled position](settled-position-in-the-pool.md) stayed only with a missing, withheld or disputed member.
 
-**Fix.** In an output of this release, every row must have its `scope`, and positions and pool shares must sum to zero. A position with `max_owed` 0 also
+**Fix.** In an output of this release, every row must have its `scope`, and positions and pool shares must sum to zero. A file without rows is refused. A position with `max_owed` 0 also
 stays against a statement that ends early.
 
 **Tests.** `truncated_output_is_refused`, `older_file_does_not_reverse_a_complete_amount_in_a_forced_close`.
 
-**Cost.** A treasurer who deletes rows must also delete the column `scope`. A cut within the first row, or before rows that sum to zero, goes unnoticed.
+**Cost.** A treasurer who deletes rows must also delete the column `scope`. A cut within the first row, or later before rows that sum to zero, goes unnoticed.

@@ -26,6 +26,12 @@ pub(super) struct Account {
     /// Whether it may owe a share that `unfiled_share` lacks, because its newest receipt is unknown.
     pub is_share_unknown: bool,
     pub defect: Option<Defect>,
+    /// The end of the intervals that `position` states, or 0 if it states none.
+    pub stated_end: Interval,
+    /// The first interval that `position` does not state, unless it states the whole period.
+    pub unstated_start: Option<Interval>,
+    /// The interval after the member's newest known receipt in the period, or 0.
+    pub filed_end: Interval,
 }
 
 /// The part of a month that release 0.1.0 settled, if it is closed together with the first period.
@@ -102,6 +108,13 @@ impl PeriodTerms<'_> {
             .saturating_sub(self.header.interval);
         self.compute_meter_limit(interval_count + later_count)
             .money_picos
+    }
+
+    /// Includes the part of the month that release 0.1.0 settled.
+    fn get_first_interval(&self) -> Interval {
+        (self.migrated_part).map_or(self.header.totals.first_interval, |part| {
+            part.first_interval
+        })
     }
 
     fn get_next_interval(&self, claim: &Claim) -> Interval {
@@ -219,7 +232,7 @@ impl PeriodTerms<'_> {
             (_, Some(amount)) if amount == Amount::ZERO || self.is_accepted => {
                 Ok(RemainingEnergy {
                     amount,
-                    uncertain: None,
+                    ..RemainingEnergy::default()
                 })
             }
             (_, Some(_)) => Err(Defect::UnverifiedPrice),
@@ -258,13 +271,29 @@ impl Account {
         self.max_unknown_picos + if is_share_billed { 0 } else { share_picos }
     }
 
+    fn set_stated_end(&mut self, terms: &PeriodTerms, end: Interval) {
+        if end > terms.get_first_interval() {
+            self.stated_end = end;
+        }
+        if end <= terms.header.interval || !terms.header.is_period_end {
+            self.unstated_start = Some(end);
+        }
+    }
+
     pub fn add_period(&mut self, terms: &PeriodTerms, evidence: &Evidence) {
         let (enrollment, header) = (terms.enrollment, terms.header);
         let migrated = terms.find_migrated_amounts(evidence);
         if !enrollment.takes_part(terms.manifest, header, evidence) {
             match migrated {
-                Ok([saved, _]) => self.position += saved,
-                Err(defect) => self.add_defect(defect),
+                Ok([saved, _]) if saved == Amount::ZERO => {}
+                Ok([saved, _]) => {
+                    self.position += saved;
+                    self.stated_end = header.totals.first_interval;
+                }
+                Err(defect) => {
+                    self.add_defect(defect);
+                    self.unstated_start = Some(terms.get_first_interval());
+                }
             }
             return;
         }
@@ -279,6 +308,7 @@ impl Account {
             });
         }
         let newest = claims.last().copied().unwrap_or_default();
+        self.filed_end = newest.header.map_or(0, |header| header.interval + 1);
         let stated = claims
             .iter()
             .rfind(|claim| claim.disclosure != Disclosure::Absent);
@@ -305,7 +335,9 @@ impl Account {
         };
         let Some(defect) = rejection.or(remaining.err()) else {
             self.position += opened.into_iter().sum::<Amount>() - (whole_share - stated_share);
-            if let Some((defect, amount)) = remaining.unwrap_or_default().uncertain {
+            let remaining = remaining.unwrap_or_default();
+            self.set_stated_end(terms, remaining.certain_end.unwrap_or(header.interval + 1));
+            if let Some((defect, amount)) = remaining.uncertain {
                 self.add_defect(defect);
                 self.max_unknown_picos += (-amount.money_picos).max(0);
             }
@@ -314,10 +346,12 @@ impl Account {
         self.add_defect(defect);
         if rejection.is_none() {
             self.position += opened.into_iter().sum();
+            self.set_stated_end(terms, terms.get_next_interval(&claim));
             let remaining_count = header.interval + 1 - terms.get_next_interval(&claim);
             self.max_unknown_picos += terms.compute_unstated_limit(evidence, remaining_count)
                 + (filed_share - stated_share).money_picos;
         } else {
+            self.set_stated_end(terms, terms.get_first_interval());
             let limit_picos = terms.compute_unstated_limit(evidence, count_intervals(header))
                 + filed_share.money_picos;
             let max_picos = MAX_ACCEPTED.money_picos;

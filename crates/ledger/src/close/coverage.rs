@@ -8,7 +8,7 @@ use nexbridge_types::FleetParameters;
 pub(super) struct Coverage {
     /// No amount is final while there is any.
     pub gaps: Vec<String>,
-    /// Names the end of a month that is left out because it is unfinished.
+    /// Names the end of a month that is unfinished.
     pub note: Option<String>,
 }
 
@@ -50,6 +50,10 @@ pub(super) fn check_coverage(
     } else if last.is_period_end && !evidence.omitted_headers.contains_key(&open_period) {
         coverage.note = Some(format!(
             "period {open_period}: ignored, because no statement or header covers it"
+        ));
+    } else if !last.is_period_end {
+        coverage.note = Some(format!(
+            "period {open_period} has not ended, so every amount is provisional; --period closes an ended one alone"
         ));
     }
     coverage

@@ -1,11 +1,14 @@
 //! Shares out the pool and the operator's payment, and rounds each member's line to cents.
 
 use super::account::Account;
+use super::basis::Basis;
 use super::coverage::Coverage;
 use super::defect::Defect;
 use super::previous::PreviousAmount;
 use super::scope::Scope;
-use super::settled::{Adjustment, find_adjustment, keep_settled_rounding};
+use super::settled::{
+    Adjustment, compute_basis, find_adjustment, keep_settled_rounding, resolve_basis,
+};
 use crate::money::{Cents, divide_by_weight, round_keeping_sum};
 use nexbridge_settlement::{Header, Interval, Period};
 use nexbridge_types::NodeId;
@@ -81,7 +84,7 @@ pub struct Closing {
     pub lines: Vec<Line>,
     /// What is missing, disputed or withheld.
     pub problems: Vec<String>,
-    /// Names an unfinished period that is left out.
+    /// Names an unfinished period.
     pub note: Option<String>,
 }
 
@@ -94,6 +97,8 @@ pub(super) struct Part {
     pub payment_weights: Vec<u64>,
     pub accounts: Vec<Account>,
     pub has_ended: bool,
+    /// The interval after the last known one, or 0 in a month of release 0.1.0.
+    pub end_interval: Interval,
 }
 
 /// Returns each member's position and its part of the pool, both exact.
@@ -142,10 +147,10 @@ pub(super) fn build_closing(
     let has_ended = !has_gap && parts.iter().all(|part| part.has_ended);
     let mut problems = coverage.gaps;
     let mut is_forced = options.is_forced;
-    let previous_amounts = Vec::from_iter(
-        (sites.iter())
-            .map(|site| (options.previous_amounts.get(site).copied()).unwrap_or_default()),
-    );
+    let previous_amounts = Vec::from_iter(sites.iter().map(|site| {
+        let amount = options.previous_amounts.get(site).copied();
+        resolve_basis(amount.unwrap_or_default(), parts)
+    }));
     let mut adjustments = vec![None; sites.len()];
     for (index, site) in sites.iter().enumerate().filter(|_| options.is_forced) {
         if let Ok(adjustment) = find_adjustment(parts, index, &previous_amounts[index]) {
@@ -196,7 +201,9 @@ pub(super) fn build_closing(
         // The earlier close may have had the evidence that this one lacks.
         let is_partial = has_gap
             || (!is_forced && defects[index].map(Defect::get_status) == Some(Status::Provisional));
+        let lacks_evidence = !matches!(find_adjustment(parts, index, &previous_amount), Ok(None));
         let is_held_back = (is_partial && previous != Cents::ZERO)
+            || (lacks_evidence && !is_forced)
             || defects[index].is_some_and(|defect| defect.is_amount_withheld(is_forced));
         let mut unbilled_picos = 0;
         if is_held_back {
@@ -204,12 +211,16 @@ pub(super) fn build_closing(
             line.position = (previous_amount.position).unwrap_or(previous - line.pool_share);
             line.operator_share = previous - line.position - line.pool_share;
             line.scope = previous_amount.scope.unwrap_or(scope);
-            line.scope.is_partial = previous_amount.is_partial && !line.scope.is_open;
+            line.scope.basis = previous_amount.basis;
             let positions = parts
                 .iter()
                 .map(|part| part.accounts[index].position.money_picos);
             unbilled_picos = (previous.to_picos() - positions.sum::<i128>()).max(0);
         } else {
+            let is_settled =
+                lacks_evidence || (is_forced && previous_amount.basis == Basis::Complete);
+            let settled = is_settled.then_some(&previous_amount);
+            line.scope.basis = compute_basis(parts, index, is_forced, settled);
             line.position = Cents::from_picos(sums[index][0]);
             line.operator_share = operator_shares[index];
             line.pool_share = if is_pool_shared {
@@ -223,11 +234,7 @@ pub(super) fn build_closing(
             accounts.map(|account| account.compute_max_owed(is_forced && !is_held_back));
         line.max_owed = Cents::from_picos((owed_picos.sum::<i128>() + unbilled_picos).max(0));
         let lacks_statement = defects[index].is_some_and(Defect::is_statement_partial);
-        if lacks_statement
-            && previous != Cents::ZERO
-            && previous_amount.is_complete
-            && previous_amount.scope == Some(scope)
-        {
+        if lacks_statement && line.scope == scope {
             line.max_owed = Cents::ZERO;
         }
         if let Some(defect) = defects[index] {

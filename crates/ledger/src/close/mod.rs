@@ -5,6 +5,7 @@
 //! when the treasurer gives up waiting.
 
 mod account;
+mod basis;
 mod coverage;
 mod defect;
 mod enrollment;
@@ -18,6 +19,7 @@ mod settled;
 mod unfiled;
 mod v1_records;
 
+pub use basis::Basis;
 pub use enrollment::list_unproven_joiners;
 pub use evidence::Evidence;
 pub use invoice::Invoice;
@@ -68,7 +70,7 @@ pub fn close_month(
         return Err(CloseError::NoEvidence);
     }
     let scope = Scope {
-        is_partial: false,
+        basis: Basis::Complete,
         month: Selection::find_month(
             Schedule::new(&manifest.parameters),
             *options.intervals.start(),
@@ -239,6 +241,7 @@ fn build_period_part(
         payment_weights: Vec::new(),
         accounts: Vec::new(),
         has_ended: header.is_period_end,
+        end_interval: header.interval + 1,
     };
     for enrollment in enrollments {
         let terms = PeriodTerms {
@@ -267,7 +270,10 @@ fn build_v1_part(records: &V1Records, sites: &[NodeId], weights_kwh: Vec<u64>) -
             Some(statement) => {
                 account.position.money_picos = statement.sum_rounded_links().to_picos()
             }
-            None => account.add_defect(Defect::Missing),
+            None => {
+                account.add_defect(Defect::Missing);
+                account.unstated_start = Some(0);
+            }
         }
         if records.mismatched_sites.contains(site) {
             account.add_defect(Defect::LinkMismatch);
@@ -276,6 +282,7 @@ fn build_v1_part(records: &V1Records, sites: &[NodeId], weights_kwh: Vec<u64>) -
     };
     Part {
         period: None,
+        end_interval: 0,
         payment_weights: weights_kwh.clone(),
         weights_kwh,
         accounts: sites.iter().map(build_account).collect(),

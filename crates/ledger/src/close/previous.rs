@@ -1,6 +1,6 @@
 //! Reads the output of an earlier close, as a spreadsheet may have saved it.
 
-use super::Scope;
+use super::{Basis, Scope};
 use crate::money::Cents;
 use nexbridge_tables::table::{Columns, read_columns};
 use nexbridge_tables::{FileError, MAX_SITE_COUNT};
@@ -25,10 +25,19 @@ pub struct PreviousAmount {
     pub pool_share: Cents,
     /// Releases 0.1.0 and 0.2.0 wrote none.
     pub scope: Option<Scope>,
-    /// Whether `position` lacks the end of a period of `scope`.
-    pub is_partial: bool,
-    /// Whether `position` rests on a statement of all of `scope`.
-    pub is_complete: bool,
+    /// The evidence on which `position` rests.
+    pub basis: Basis,
+}
+
+/// For an output without `scope`. A missing member's position is only its share, unless it is kept.
+fn infer_basis(status: &str, max_owed: Option<f64>, may_be_kept: bool) -> Basis {
+    match status.to_ascii_lowercase().as_str() {
+        "missing" if !may_be_kept => Basis::UNSTATED,
+        "final" if max_owed == Some(0.0) => Basis::Complete,
+        status => Basis::Unknown {
+            is_partial: status == "provisional" && max_owed > Some(0.0),
+        },
+    }
 }
 
 pub fn read_previous_amounts(
@@ -38,7 +47,14 @@ pub fn read_previous_amounts(
     let (mut balance, mut has_scope) = (Cents::ZERO, false);
     let columns = Columns {
         required: &["site_id", "amount"],
-        optional: &["position", "pool_share", "scope", "status", "max_owed"],
+        optional: &[
+            "position",
+            "pool_share",
+            "scope",
+            "status",
+            "max_owed",
+            "previous",
+        ],
     };
     read_columns(path, columns, MAX_SITE_COUNT + 1, |row| {
         let range = -Cents::MAX_CURRENCY_UNITS..=Cents::MAX_CURRENCY_UNITS;
@@ -50,14 +66,13 @@ pub fn read_previous_amounts(
         let scope_text = Some(row.get_text("scope")).filter(|text| !text.is_empty());
         let scope = scope_text.map(parse_scope).transpose()?;
         let max_owed = row.get_optional_number("max_owed", 0.0..=f64::MAX)?;
-        let is_open = scope.is_some_and(|scope| scope.is_open);
+        let may_be_kept = row.get_optional_number("previous", range.clone())? != Some(0.0);
         let amount = PreviousAmount {
             scope,
-            is_partial: is_open
-                || scope.is_some_and(|scope| scope.is_partial)
-                || (max_owed > Some(0.0)
-                    && row.get_text("status").eq_ignore_ascii_case("provisional")),
-            is_complete: scope.is_some() && !is_open && max_owed == Some(0.0),
+            basis: scope.map_or_else(
+                || infer_basis(row.get_text("status"), max_owed, may_be_kept),
+                |scope| scope.basis,
+            ),
             total: to_cents(row.get_number("amount", range.clone())?),
             position: row
                 .get_optional_number("position", range.clone())?
@@ -80,6 +95,9 @@ pub fn read_previous_amounts(
             None => Ok(()),
         }
     })?;
+    if amounts.is_empty() {
+        return Err(FileError::new(path, "the file lists no member, so it is truncated").into());
+    }
     if balance != Cents::ZERO {
         return Err(PreviousError::Incomplete(path.to_owned(), balance));
     }

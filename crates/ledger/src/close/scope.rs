@@ -1,12 +1,12 @@
 //! The month and the periods that a close covers, which its output names for a later `--previous`.
 
+use super::Basis;
 use crate::selection::Selection;
 use nexbridge_settlement::Period;
 use serde::{Serialize, Serializer};
 use std::fmt;
 
 const OPEN_SUFFIX: &str = "(open)";
-const PARTIAL_SUFFIX: &str = "(partial)";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Scope {
@@ -15,14 +15,16 @@ pub struct Scope {
     pub periods: Option<[Period; 2]>,
     /// Whether the evidence ends within the last of `periods`.
     pub is_open: bool,
-    /// Whether a kept position lacks the end of a period that has ended.
-    pub is_partial: bool,
+    /// That of one member's line.
+    pub basis: Basis,
 }
 
 impl Scope {
     pub(super) fn parse_text(text: &str) -> Option<Self> {
         let mut words = Vec::from_iter(text.split_whitespace());
-        let is_partial = words.pop_if(|word| *word == PARTIAL_SUFFIX).is_some();
+        let is_basis = |word: &&str| word.starts_with('(') && *word != OPEN_SUFFIX;
+        let basis_index = words.iter().position(is_basis).unwrap_or(words.len());
+        let basis = Basis::parse_words(&words.split_off(basis_index))?;
         let is_open = words.pop_if(|word| *word == OPEN_SUFFIX).is_some();
         let periods = match words.get(1..)? {
             ["release", "0.1.0"] => None,
@@ -35,7 +37,7 @@ impl Scope {
             month,
             periods,
             is_open,
-            is_partial,
+            basis,
         })
     }
 
@@ -66,10 +68,7 @@ impl fmt::Display for Scope {
         if self.is_open {
             write!(formatter, " {OPEN_SUFFIX}")?;
         }
-        if self.is_partial {
-            write!(formatter, " {PARTIAL_SUFFIX}")?;
-        }
-        Ok(())
+        self.basis.fmt(formatter)
     }
 }
 

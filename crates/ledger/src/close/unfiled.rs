@@ -12,6 +12,8 @@ pub(super) struct RemainingEnergy {
     pub amount: Amount,
     /// The value beyond `amount` of energy that may follow the removal, and the reason.
     pub uncertain: Option<(Defect, Amount)>,
+    /// The end of the intervals that `amount` states, if there is such energy.
+    pub certain_end: Option<Interval>,
 }
 
 /// Returns the value of the `spans` from `first_interval` to the end of the period, without any share.
@@ -85,6 +87,8 @@ pub(super) fn sum_unfiled_energy(
             } else {
                 Defect::ExtendedReading(start)
             };
+            sum.certain_end
+                .get_or_insert(start + u32::from(certain != Registers::default()));
             let (_, amount) = sum.uncertain.get_or_insert((defect, Amount::ZERO));
             *amount += header.compute_position(0, span.metered - certain).amount;
         }

@@ -7,6 +7,7 @@ mod owner;
 #[cfg(target_os = "linux")]
 mod power_loss;
 mod previous;
+mod previous_sequences;
 mod rebuild;
 mod removal;
 mod repair;

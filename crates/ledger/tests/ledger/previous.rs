@@ -1,7 +1,9 @@
 //! Sequences of closes, in which each gets its predecessor's output as `--previous`.
 
 use crate::books::{Books, Clearing, build_example};
-use crate::close::{EXACT_CENTS, build_options, get_month, list_cents, write_statements};
+use crate::close::{
+    EXACT_CENTS, build_options, close_files, get_month, list_cents, write_statements,
+};
 use crate::completeness::{assert_incomplete, build_forced_options, close_with_gateways};
 use nexbridge_ledger::close::{
     CloseError, CloseOptions, Closing, Evidence, PreviousAmount, close_month, read_previous_amounts,
@@ -12,7 +14,7 @@ use nexbridge_settlement::Price;
 use nexbridge_types::NodeId;
 use std::fs::File;
 
-fn add_previous(books: &Books, previous: &Closing, options: CloseOptions) -> CloseOptions {
+pub fn add_previous(books: &Books, previous: &Closing, options: CloseOptions) -> CloseOptions {
     let path = books.directory.path().join("previous.csv");
     write_rows(&previous.lines, Format::Csv, File::create(&path).unwrap()).unwrap();
     CloseOptions {
@@ -190,8 +192,81 @@ fn truncated_output_is_refused() {
     .unwrap();
     let path = books.directory.path().join("previous.csv");
     let line_ends = Vec::from_iter((0..bytes.len()).filter(|index| bytes[*index] == b'\n'));
-    for length in line_ends[1]..line_ends[4] {
+    for length in (line_ends[1]..line_ends[4]).chain([line_ends[0]]) {
         std::fs::write(&path, &bytes[..length]).unwrap();
         assert!(read_previous_amounts(&path).is_err(), "length = {length}");
     }
+}
+
+/// Release 0.2.0 wrote no `scope`.
+fn read_output_of_0_2_0(books: &Books, closing: &Closing) -> CloseOptions {
+    let mut options = add_previous(books, closing, build_forced_options());
+    let path = books.directory.path().join("previous.csv");
+    let text = std::fs::read_to_string(&path).unwrap();
+    let rows = text.lines().map(|row| row.rsplit_once(',').unwrap().0);
+    std::fs::write(&path, Vec::from_iter(rows).join("\n")).unwrap();
+    options.previous_amounts = read_previous_amounts(&path).unwrap();
+    options
+}
+
+#[test]
+fn complete_amount_of_release_0_2_0_survives_an_older_file() {
+    let mut books = build_example(|_, _| {});
+    let first = close_with_gateways(&books, &[], 0, &build_options());
+    books.entries[0].pop();
+    let paths = write_statements(&books, &[0]);
+    let closing = close_with_gateways(&books, &paths, 0, &read_output_of_0_2_0(&books, &first));
+    assert_eq!(list_cents(&closing, |line| line.amount), EXACT_CENTS);
+}
+
+#[test]
+fn share_that_release_0_2_0_has_billed_a_missing_member_follows_its_receipts() {
+    let mut books = build_example(|_, _| {});
+    let entries = books.entries[0].split_off(1);
+    let first = close_with_gateways(&books, &[], 0, &build_forced_options());
+    books.entries[0].push(entries[0].clone());
+    let [expected, actual] = [build_forced_options(), read_output_of_0_2_0(&books, &first)]
+        .map(|options| close_with_gateways(&books, &[], 0, &options))
+        .map(|closing| list_cents(&closing, |line| line.amount));
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn kept_amount_of_a_missing_member_survives_the_deletion_of_its_scope() {
+    let mut books = build_example(|_, _| {});
+    let first = close_with_gateways(&books, &[], 0, &build_options());
+    books.entries[0].pop();
+    let kept = close_with_gateways(
+        &books,
+        &[],
+        0,
+        &add_previous(&books, &first, build_options()),
+    );
+    let closing = close_with_gateways(&books, &[], 0, &read_output_of_0_2_0(&books, &kept));
+    assert_eq!(list_cents(&closing, |line| line.amount), EXACT_CENTS);
+}
+
+#[test]
+fn older_files_of_an_open_period_reverse_nothing() {
+    let build_books = || build_example(|_, clearing| clearing.is_period_end = false);
+    let close = |books: &Books, options| {
+        close_files(books, &write_statements(books, &[0, 1, 2, 3]), &options)
+    };
+    let first = close(&build_books(), build_options());
+    let mut books = build_books();
+    (books.entries.iter_mut()).for_each(|entries| entries.truncate(2));
+    let older = close(&books, build_options());
+    let second = close(&books, add_previous(&books, &first, build_options()));
+    assert_eq!(list_cents(&second, |line| line.due), [0; 4]);
+    let books = build_books();
+    let newer = close(&books, add_previous(&books, &older, build_options()));
+    assert_eq!(list_cents(&newer, |line| line.amount), EXACT_CENTS);
+}
+
+#[test]
+fn provisional_close_names_its_open_period() {
+    let books = build_example(|index, clearing| clearing.is_period_end = index == 0);
+    let paths = write_statements(&books, &[0, 1, 2, 3]);
+    let note = close_with_gateways(&books, &paths, 0, &build_options()).note;
+    assert!(note.is_some_and(|note| note.starts_with("period 1 has not ended")));
 }

@@ -2,12 +2,14 @@
 
 use crate::books::{Books, Clearing, build_example};
 use crate::close::{
-    EXACT_CENTS, build_options, remove_member, sign_statement, write_statement, write_statements,
+    EXACT_CENTS, build_options, list_cents, remove_member, sign_statement, write_statement,
+    write_statements,
 };
 use crate::completeness::{
     assert_final, assert_incomplete, build_books_with_removed_site, build_forced_options,
     close_with_gateways, write_unfiled_statement,
 };
+use crate::previous::add_previous;
 use crate::store::build_reading;
 use nexbridge_ledger::close::CloseOptions;
 use nexbridge_ledger::supplement::UnfiledDetail;
@@ -166,4 +168,40 @@ fn final_receipt_covers_a_later_period_in_which_the_member_has_kept_its_weight()
         &close_with_gateways(&books, &[], 0, &build_options()),
         &EXACT_CENTS,
     );
+}
+
+#[test]
+fn forced_close_reverses_no_uncertain_energy_that_was_paid() {
+    for (is_dated, is_accepted) in [(false, true), (true, true), (true, false)] {
+        let mut books = build_books_with_removed_site(2, false);
+        let paths = if is_dated {
+            let write = |(energy_wh, end)| write_reading_statement(&books, energy_wh, end);
+            [(200_000, 5), (100_000, 2)].map(write).to_vec()
+        } else {
+            books.fleet.manifest.revisions.clear();
+            write_unfiled_statement(&books, &[2, 3], UnfiledDetail::PerInterval)
+        };
+        let mut options = build_forced_options();
+        let lower = close_with_gateways(&books, &paths[..1], 0, &options);
+        options
+            .accepted_sites
+            .extend(is_accepted.then_some(NodeId(0)));
+        let mut closing =
+            close_with_gateways(&books, &paths, 0, &add_previous(&books, &lower, options));
+        assert!(closing.lines[0].due.0 > 0);
+        for options in [
+            build_forced_options(),
+            build_options(),
+            build_forced_options(),
+        ] {
+            let options = add_previous(&books, &closing, options);
+            closing = close_with_gateways(&books, &paths[..1], 0, &options);
+            assert_eq!(
+                list_cents(&closing, |line| line.due)[..3],
+                [0; 3],
+                "is_dated = {is_dated}, is_accepted = {is_accepted}"
+            );
+        }
+        assert!(!closing.problems.concat().contains("--final is ignored"));
+    }
 }
