@@ -195,8 +195,9 @@ impl MeterAligner {
     }
 
     /// Returns the mean of the writes in effect during the window of the epoch that started at `started_at`. One for
-    /// an earlier target than the metered one counts as what `compute_assignment` gives for that target and its time,
-    /// unless the inverter cannot step.
+    /// an earlier target than the metered one is moved by the difference that `compute_assignment` gives between the
+    /// two, unless the inverter cannot step. Its balancing flow thus still cancels those of the sites that have not
+    /// metered the new target.
     pub(crate) fn compute_mean_write(
         &self,
         started_at: Instant,
@@ -211,7 +212,8 @@ impl MeterAligner {
             let is_superseded = write.target != metered_target && span.start < self.metered_until;
             if is_superseded && self.max_ramp_w_per_s.is_none() {
                 let time = span.start + duration / 2 + self.delay;
-                power = compute_assignment(time, metered_target);
+                power += compute_assignment(time, metered_target)
+                    - compute_assignment(time, write.target);
             }
             energy += power * duration.as_secs_f64() - write.compute_ramp_deficit(span.start)
                 + write.compute_ramp_deficit(span.end);
@@ -312,6 +314,18 @@ pub(crate) mod tests {
         write_power(&mut aligner, 2_000, 100, 100.0);
         let power = aligner.compute_mean_write(Instant(3_400_000), |_, target| target.0 as f64);
         assert_eq!(power, 100.0);
+    }
+
+    #[test]
+    fn new_target_moves_the_report_only_by_the_sites_share_of_the_change() {
+        let mut aligner = MeterAligner::new(None);
+        write_power(&mut aligner, 0, 100, -890.0);
+        write_power(&mut aligner, 4_000, 300, -870.0);
+        let now = Instant(4_550_000);
+        aligner.handle_reading(now, -870.0, PowerRange::UNBOUNDED, 0.0);
+        // The share is a tenth, and the continuous ramp differs from the write by 5 W.
+        let power = aligner.compute_mean_write(now, |_, target| target.0 as f64 / 10.0 - 905.0);
+        assert_eq!(power, -870.0);
     }
 
     #[test]
