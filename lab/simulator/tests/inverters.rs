@@ -2,9 +2,10 @@
 
 use nexbridge_scenario::{
     Fault, FaultAction, GeneratorOptions, Inverter, InverterPopulation, Report, Scenario,
-    SetpointPattern, Settings, Verdict, check_promises, generate_scenario,
+    SetpointPattern, SetpointRow, Settings, Verdict, check_promises, generate_scenario,
 };
 use nexbridge_simulator::{Simulation, SimulationOptions};
+use nexbridge_types::{NodeId, Power};
 
 fn build_reversal_options(inverters: InverterPopulation) -> GeneratorOptions {
     GeneratorOptions {
@@ -198,4 +199,50 @@ fn slow_site_returns_from_a_partition_without_a_step_to_its_balancing_power() {
         max_error_w < 0.05 * rating_w,
         "the error is {max_error_w} W at a rating of {rating_w} W"
     );
+}
+
+#[test]
+fn ramp_limited_fleet_on_slow_links_follows_a_falling_command_and_idles_without_its_gateways() {
+    for (sign, loses_gateways) in [(1, false), (-1, false), (1, true)] {
+        let mut scenario = generate_scenario(&GeneratorOptions {
+            site_count: 8,
+            inverters: InverterPopulation::RampLimited,
+            initial_soc_percent: Some(50.0..=50.0),
+            settings: Settings {
+                duration_s: 46.0,
+                round_trip_ms: 320.0,
+                ..Settings::default()
+            },
+            ..GeneratorOptions::default()
+        })
+        .unwrap();
+        let ratings_w = (scenario.sites.iter()).map(|site| site.nameplate.get_rating().0);
+        let command_w = sign * ratings_w.sum::<i64>() * 9 / 10;
+        scenario.setpoints = vec![SetpointRow {
+            time_s: 0.0,
+            power: Power(command_w),
+        }];
+        if loses_gateways {
+            scenario.faults = vec![Fault {
+                time_s: 30.0,
+                action: FaultAction::Kill,
+                nodes: vec![NodeId::from_gateway_index(1), NodeId::from_gateway_index(2)],
+                duration_s: None,
+                value: None,
+            }];
+        } else {
+            scenario.setpoints.push(SetpointRow {
+                time_s: 30.0,
+                power: Power::ZERO,
+            });
+        }
+        let outcome = Simulation::new(&scenario, SimulationOptions::default())
+            .unwrap()
+            .finish();
+        let power_w = outcome.traces.power.last().unwrap().total_power_w;
+        assert!(
+            power_w.abs() < 0.01 * command_w.abs() as f64,
+            "power is {power_w} W 16 s after the end of a command of {command_w} W"
+        );
+    }
 }

@@ -163,6 +163,10 @@ impl Controller {
                 );
             }
         }
+        // The reach of an earlier offer may have moved the whole curve to one side of 0 W. The slew limit must not
+        // keep it there, or the fleet could not follow a smaller command, nor an island idle.
+        self.curve[0] = self.curve[0].min(0.0);
+        self.curve[KNOT_COUNT - 1] = self.curve[KNOT_COUNT - 1].max(0.0);
         // Limits bind at once, and the fleet can call on all of the site's power at once.
         // Against the command only the others' balancing does, which must not move a late site in one ramp.
         let is_timely = self.ramp_delay.is_zero();
@@ -176,6 +180,9 @@ impl Controller {
         for power in &mut self.curve {
             *power = range.clamp(*power).max(previous);
             previous = *power;
+        }
+        if self.retirement.is_some() {
+            self.curve = [0.0; KNOT_COUNT];
         }
     }
 }

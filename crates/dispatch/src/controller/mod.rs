@@ -2,6 +2,7 @@
 
 mod curve;
 mod report;
+mod retirement;
 mod status;
 mod write;
 
@@ -20,6 +21,7 @@ use crate::tracker::CurveTracker;
 use curve::{remove_mean_weight, write_balance_lanes};
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{BatteryReading, Energy, GatewaySet, Instant, Nameplate, Power};
+use retirement::Retirement;
 use std::time::Duration;
 
 /// After this time without power in its offers or assignments, a draining site is drained.
@@ -50,6 +52,7 @@ pub struct Controller {
     ramp_delay: Duration,
     is_drain_requested: bool,
     drain_started_at: Option<Instant>,
+    retirement: Option<Retirement>,
     /// The last time at which an offer or an assignment had power.
     active_at: Instant,
     is_delivering: bool,
@@ -92,6 +95,7 @@ impl Controller {
             ramp_delay: Duration::ZERO,
             is_drain_requested: false,
             drain_started_at: None,
+            retirement: None,
             active_at: Instant::default(),
             is_delivering: true,
             status_noise: StatusNoise::default(),
@@ -113,6 +117,7 @@ impl Controller {
 
     /// Replaces the nameplate, and forgets what was learned about the previous battery.
     pub fn set_nameplate(&mut self, nameplate: Nameplate) {
+        self.retirement = None;
         self.device.set_nameplate(nameplate);
     }
 

@@ -18,7 +18,7 @@ impl Controller {
         let is_renewal_due = now >= self.renew_at;
         let has_new_command = std::mem::replace(&mut self.command, command) != command;
         self.device.meter.handle_target(now, command);
-        let assigned = self.compute_early_assignment(now, command);
+        let assigned = self.advance_retirement(now, self.compute_early_assignment(now, command));
         if is_renewal_due || has_new_command || self.is_worth_a_write(assigned) {
             self.assigned = assigned;
         }
@@ -103,7 +103,7 @@ impl Controller {
         let shift = self.compute_write_lead() / 2 * u32::from(!self.allows_counterflow);
         let [late, early] = [time - shift, time + shift]
             .map(|time| self.schedule.compute_continuous_power(time, command));
-        std::cmp::min_by_key(late, early, |power| power.0.abs())
+        self.limit_past_power(std::cmp::min_by_key(late, early, |power| power.0.abs()))
     }
 
     /// A smaller change waits for the next renewal.

@@ -21,7 +21,11 @@ impl Node {
         if let Some(controller) = &mut self.command.controller
             && old.member.nameplate != manifest.member.nameplate
         {
-            controller.set_nameplate(manifest.member.nameplate);
+            if manifest.member.is_retiring {
+                controller.begin_retirement(now, manifest.member.nameplate);
+            } else {
+                controller.set_nameplate(manifest.member.nameplate);
+            }
         }
         if old.has_same_links(&manifest) {
             for (neighbor, member) in self.neighbors.iter_mut().zip(&manifest.neighbors) {

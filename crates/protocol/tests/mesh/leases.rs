@@ -1,8 +1,8 @@
 //! The fleet's power while results change, sites are lost and leases end.
 
 use crate::network::{Network, build_ring_manifest};
-use nexbridge_types::NodeId;
 use nexbridge_types::battery::REVERT_TIMEOUT;
+use nexbridge_types::{NodeId, Power, ServiceOutput};
 
 const COMMAND_W: i64 = 600_000;
 
@@ -368,6 +368,56 @@ fn small_island_whose_balancing_exceeds_the_command_stops_before_its_takeover() 
 #[should_panic(expected = "above the command")]
 fn known_issue_island_whose_balancing_flow_exceeds_the_command_is_not_absorbed() {
     assert_split_stays_below_command(10.0, 3, COMMAND_W, COMMAND_W, 0.0);
+}
+
+fn retire_site(network: &mut Network, index: usize) {
+    let mut manifest = network.hosts[index].node.get_manifest().clone();
+    let member = &mut manifest.member;
+    member.earlier_nameplate = Some(member.nameplate);
+    (member.nameplate.max_charge, member.nameplate.max_discharge) = (Power::ZERO, Power::ZERO);
+    member.is_retiring = true;
+    network.hosts[index].observer.output = Some(ServiceOutput::ApplyManifest(Box::new(manifest)));
+}
+
+#[test]
+fn retiring_site_hands_over_its_balancing_flow_in_a_ramp() {
+    for (index, phase) in [(1, 0), (4, 0), (4, 1), (4, 2)] {
+        let mut network = start_ring(1, 10.0);
+        network.run_for(0.25 * f64::from(phase));
+        assert!(network.hosts[index].power.0.abs() > COMMAND_W / 2);
+        retire_site(&mut network, index);
+        for _ in 0..100 {
+            network.run_for(0.05);
+            let sum_w = sum_power_w(&network);
+            // A sample may fall between two sites' writes of one step of the ramp, which is about 30 kW.
+            assert!(
+                (sum_w - COMMAND_W).abs() < COMMAND_W / 20,
+                "{sum_w} W, expected {COMMAND_W} W"
+            );
+        }
+        assert_eq!(network.hosts[index].power, Power::ZERO);
+    }
+}
+
+#[test]
+fn power_of_a_retiring_site_never_rises_or_resumes() {
+    for commands_w in [[3_000_000, 6_000_000], [-COMMAND_W, COMMAND_W]] {
+        let mut network = start_ring(1, 0.0);
+        retire_site(&mut network, 3);
+        let mut previous_w = network.hosts[3].power.0;
+        for (sequence, command_w) in (2..).zip(commands_w) {
+            network.submit_setpoint(6, network.build_setpoint(sequence, command_w, 60_000));
+            for _ in 0..30 {
+                network.run_for(0.01);
+                let power_w = network.hosts[3].power.0;
+                assert!(
+                    (0..=previous_w).contains(&power_w),
+                    "{power_w} W after {previous_w} W"
+                );
+                previous_w = power_w;
+            }
+        }
+    }
 }
 
 #[test]
