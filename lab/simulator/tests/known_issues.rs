@@ -29,7 +29,7 @@ fn assert_rule_holds(scenario: &Scenario, seed: u64, name: &str) {
 
 /// Runs the scenario of each of `seeds` with that seed, and then with further ones.
 fn assert_rule_holds_in_campaign(campaign: Campaign, seeds: &[u64], name: &str) {
-    for offset in 0..8 {
+    for offset in 0..16 {
         for &seed in seeds {
             let scenario = generate_random_scenario(campaign, seed).unwrap();
             assert_rule_holds(&scenario, seed + offset, name);
@@ -88,6 +88,12 @@ fn ideal_inverters_stay_within_the_commands_after_faults() {
 }
 
 #[test]
+#[should_panic(expected = "no_swing")]
+fn lost_balancing_flow_on_slow_links_stays_within_the_command() {
+    assert_rule_holds_in_campaign(Campaign::General, &[12_001_070, 12_000_931], "no_swing");
+}
+
+#[test]
 #[should_panic(expected = "truthful_status")]
 fn status_states_the_power_of_field_inverters() {
     // About one run in eight fails.
@@ -105,6 +111,29 @@ fn status_states_the_power_of_a_lost_site_that_ramps_down() {
         &[810_149, 810_301, 810_330],
         "truthful_status",
     );
+}
+
+#[test]
+#[should_panic(expected = "truthful_status")]
+fn status_does_not_lead_slow_inverters_after_a_reversal() {
+    // An epoch must start just after the sites have taken the step as settled.
+    let scenario = generate_random_scenario(Campaign::Inverters, 12_100_392).unwrap();
+    for seed in 12_100_392..12_100_492 {
+        assert_rule_holds(&scenario, seed, "truthful_status");
+    }
+}
+
+#[test]
+#[should_panic(expected = "truthful_status")]
+fn shortfall_refers_to_a_setpoint_that_only_a_cut_off_gateway_has_received() {
+    assert_rule_holds_in_campaign(Campaign::General, &[821_162], "truthful_status");
+}
+
+/// Some sites misjudge the age of the island's announcements by up to 74 ms.
+#[test]
+#[should_panic(expected = "islands_idle")]
+fn deep_island_starts_balancing_at_zero_net_power() {
+    assert_rule_holds_in_campaign(Campaign::General, &[822_232], "islands_idle");
 }
 
 #[test]
