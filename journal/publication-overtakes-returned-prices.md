@@ -13,11 +13,23 @@ that, and only by the sites' reports. A report reached the log up to a second be
 
 **Cost.** A rebuild takes up to 3 s longer, and an entry site's report carries its prices.
 
+## After a restore from backups
+
+Gateways that are all restored from backups look like gateways after a reboot, if the running sites hold nothing newer than the backups. They accept
+publications, and the log then ignored the older prices that an absent entry site returned.
+
+The log now keeps the publications since its last replica. If a site returns a list that the log has never applied, the leader proposes `LostPrices`, which installs that schedule
+and merges the later publications again. A log that was rebuilt without any replica does not merge, because it cannot tell a lost list from a superseded one.
+
+The model that fixed it saw `publication_after_a_restore_keeps_the_prices_of_an_absent_entry_site` and `returned_prices_yield_to_later_publications` fail without the fix.
+With 12 real sites, the price was missing before the fix, and listed beside the later publication after it. The cost is a second copy of each publication in `pool.sqlite`.
+
 ## What remains
 
-Gateways that are all restored from backups look like gateways after a reboot, if the running sites hold nothing newer than the backups. They must then save within 30 s,
-whichever entry sites are absent, so the headers can miss a price that only those sites hold. That needs a confirmation at a time when no other entry site was connected.
-A later publication then discards the price for the future too, which a merge of the two schedules could avoid; that was not built.
-`publication_after_a_restore_keeps_the_prices_of_an_absent_entry_site` is expected to fail.
+Headers that are issued before that site returns miss its price. In one history, the gateways reboot and the site is dead. In the other, they are restored, and the site holds a later price.
+The gateways see the same disks and messages, and must save within 30 s in the first and wait in the second.
+`restored_gateways_apply_the_price_of_an_absent_entry_site` is expected to fail.
 
-Prices that are confirmed while no site is connected exist only on the gateways' disks, as the manual says. Refusing them would bill the old price whenever the sites are unreachable, which is far more likely than the loss of those disks.
+Prices that are confirmed while no site is connected exist only on the gateways' disks, as the manual says. No other machine has received them, so only a refusal avoids the loss.
+That would fail every publication before the sites' first start or during their outage, which is far more likely than the loss of those disks.
+`price_that_is_confirmed_without_a_connected_site_survives_a_rebuild` is expected to fail.

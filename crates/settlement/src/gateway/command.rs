@@ -46,6 +46,8 @@ pub(super) enum Command {
     Admission(u64),
     /// Consecutive ones, after an outage.
     Headers(Vec<Header>),
+    /// A replica of the schedule that a site has returned after a later publication.
+    LostPrices(Signed<PriceList>),
 }
 
 /// What reaches the log from a site.

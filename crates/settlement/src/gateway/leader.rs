@@ -165,7 +165,13 @@ impl Leader {
             && let Some((_, list)) = self.price_lists.pop_first()
         {
             if list.value.is_replica(view.manifest) {
-                return Ok(Some(Command::Prices(list)));
+                if list.value.sequence > progress.price_sequence {
+                    return Ok(Some(Command::Prices(list)));
+                }
+                if view.book.lacks_prices(view.store, &list.value)? {
+                    return Ok(Some(Command::LostPrices(list)));
+                }
+                continue;
             }
             // Its gateway repeats it. Prices that a site returns after it would be ignored.
             let has_returned_prices = if progress.is_restoring {

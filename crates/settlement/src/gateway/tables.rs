@@ -3,7 +3,7 @@
 
 use super::book::Exclusions;
 use super::command::{Location, build_corruption_error};
-use super::prices::PriceChange;
+use super::prices::{PriceChange, PriceList};
 use super::store::Store;
 use crate::{
     Acknowledgement, FleetId, Header, Interval, LinkCommitment, Period, Price, Sequence, decode,
@@ -45,6 +45,11 @@ pub(super) const PRICE_CHANGES: Table<PriceChange> = Table(8, PhantomData);
 pub(super) const PRICE_LISTS: Table<([u8; 32], Interval)> = Table(9, PhantomData);
 /// Per price of the newest header, the interval that its change named. The first publication adds the row.
 pub(super) const PRICE_ORIGINS: Table<[Interval; 2]> = Table(20, PhantomData);
+/// The operators' lists after the newest applied replica, by the halves of their sequence.
+/// Each with the `PRICE_ORIGINS` before it.
+pub(super) const PUBLICATIONS: Table<(PriceList, [Interval; 2])> = Table(21, PhantomData);
+/// The sequence of the newest applied replica of the prices, which includes all earlier lists.
+pub(super) const PRICE_REPLICA_SEQUENCE: Table<u64> = Table(22, PhantomData);
 /// By interval.
 pub(super) const HEADER_SIGNATURES: Table<Vec<StoredSignature>> = Table(10, PhantomData);
 /// By sequence and site.

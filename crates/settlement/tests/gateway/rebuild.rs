@@ -545,20 +545,130 @@ fn publication_that_is_repeated_during_a_rebuild_follows_the_returned_prices() {
     }
 }
 
-/// A known issue: the gateways cannot tell these backups from their disks after a reboot.
-#[test]
-#[should_panic(expected = "a confirmed price is lost")]
-fn publication_after_a_restore_keeps_the_prices_of_an_absent_entry_site() {
-    let mut fleet = start_fleet(57);
+/// Restores all gateways from backups that lack the price of 9, which only the isolated site 0 holds.
+fn restore_gateways_without_price(seed: u64) -> Fleet {
+    let mut fleet = start_fleet(seed);
     let backups = [0, 1, 2].map(|index| fleet.get_pool(index).get_store().clone());
     confirm_price_at_one_entry_site(&mut fleet);
     for (index, backup) in (0..3).zip(backups) {
         fleet.restart_gateway(index, backup);
     }
     fleet.run_for(8);
+    fleet
+}
+
+fn run_until_header(fleet: &mut Fleet, interval_index: usize) {
+    let header_count = list_headers(fleet).len();
+    fleet.run_for((interval_index + 2).saturating_sub(header_count) as u64 * INTERVAL_S);
+}
+
+#[test]
+fn publication_after_a_restore_keeps_the_prices_of_an_absent_entry_site() {
+    let mut fleet = restore_gateways_without_price(57);
     submit_throughput_price(&mut fleet);
     fleet.run_for(2);
     fleet.set_isolated(NodeId(0), false);
     fleet.run_for(INTERVAL_S);
     assert_has_both_prices(&mut fleet);
+    // The sites' replicas must have the merged schedule too.
+    rebuild_log(&mut fleet);
+    assert_has_both_prices(&mut fleet);
+}
+
+#[test]
+fn returned_prices_yield_to_later_publications() {
+    for (later_index, return_index, expected) in [
+        (1, 0, [4, 9, 9]),
+        (18, 0, [4, 9, 9]),
+        (20, 0, [0, 4, 4]),
+        (21, 0, [0, 9, 4]),
+        (18, 21, [4, 4, 9]),
+        (20, 21, [0, 4, 4]),
+        (21, 21, [0, 0, 4]),
+    ] {
+        let mut fleet = restore_gateways_without_price(58);
+        let list = build_price_list(6, &[(later_index, Some(4), None)]);
+        let now = fleet.now;
+        (fleet
+            .get_pool(1)
+            .submit_prices(now, Signed::new(list, &OPERATOR)))
+        .unwrap();
+        fleet.run_for(2);
+        run_until_header(&mut fleet, return_index);
+        fleet.set_isolated(NodeId(0), false);
+        run_until_header(&mut fleet, 25);
+        let headers = list_headers(&fleet);
+        let get_price = |index: usize| match headers[index].energy_price {
+            price if price == headers[0].energy_price => 0,
+            price => price.0,
+        };
+        assert_eq!(
+            [19, 20, 25].map(get_price),
+            expected,
+            "later_index = {later_index}, return_index = {return_index}"
+        );
+    }
+}
+
+#[test]
+fn outdated_replica_changes_no_price_of_a_rebuilt_log() {
+    let mut fleet = start_fleet(59);
+    publish_prices(&mut fleet, build_price_list(4, &[(20, Some(3), None)]));
+    fleet.run_for(1);
+    fleet.set_isolated(NodeId(0), true);
+    fleet.run_for(2 * INTERVAL_S);
+    let (now, list) = (fleet.now, build_price_list(5, &[(20, Some(9), None)]));
+    (fleet
+        .get_pool(1)
+        .submit_prices(now, Signed::new(list, &OPERATOR)))
+    .unwrap();
+    fleet.run_for(2);
+    rebuild_log(&mut fleet);
+    fleet.set_isolated(NodeId(0), false);
+    run_until_header(&mut fleet, 20);
+    assert_eq!(list_headers(&fleet)[20].energy_price.0, 9);
+}
+
+/// A known issue: the gateways cannot tell these backups from their disks after a reboot.
+#[test]
+#[should_panic(expected = "a confirmed price is not applied")]
+fn restored_gateways_apply_the_price_of_an_absent_entry_site() {
+    let mut fleet = restore_gateways_without_price(57);
+    run_until_header(&mut fleet, 20);
+    let price = list_headers(&fleet)[20].energy_price.0;
+    assert_eq!(price, 9, "a confirmed price is not applied");
+}
+
+/// A known issue: only the gateways' disks have held that price.
+#[test]
+#[should_panic(expected = "a confirmed price is lost")]
+fn price_that_is_confirmed_without_a_connected_site_survives_a_rebuild() {
+    let mut fleet = start_fleet(60);
+    isolate_sites(&mut fleet, |_| true);
+    fleet.run_for(2);
+    publish_prices(&mut fleet, build_price_list(5, &[(20, Some(9), None)]));
+    empty_gateways(&mut fleet);
+    isolate_sites(&mut fleet, |_| false);
+    rebuild_log(&mut fleet);
+    run_until_header(&mut fleet, 20);
+    let price = list_headers(&fleet)[20].energy_price.0;
+    assert_eq!(price, 9, "a confirmed price is lost");
+}
+
+/// A known issue: the entry sites store a member's receipt only once its period has ended or it retires.
+#[test]
+#[should_panic(expected = "the receipt of the running period is lost")]
+fn running_period_keeps_the_receipt_of_a_site_that_is_removed_after_the_loss() {
+    let (mut fleet, id) = (start_fleet(61), NodeId(3));
+    fleet.run_for(INTERVAL_S);
+    let expected = find_period_acknowledgement(&mut fleet, 0, id, 0).unwrap();
+    fleet.set_isolated(id, true);
+    rebuild_log(&mut fleet);
+    remove_site(&mut fleet, id);
+    fleet.run_for(2 * INTERVAL_S);
+    assert_eq!(
+        find_period_acknowledgement(&mut fleet, 0, id, 0),
+        Some(expected),
+        "the receipt of the running period is lost"
+    );
 }

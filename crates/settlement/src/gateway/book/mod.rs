@@ -16,8 +16,8 @@ pub(super) use exclusions::{
 use super::command::{Command, Item, Location};
 use super::store::Store;
 use super::tables::{
-    CHAINS, Cursor, EXCLUSIONS, FIRST_NEW_INTERVAL, HEADERS, PERIODS, PROGRESS, Progress,
-    TIMELY_RECEIPTS, TimelyReceipt,
+    CHAINS, Cursor, EXCLUSIONS, FIRST_NEW_INTERVAL, HEADERS, PERIODS, PRICE_REPLICA_SEQUENCE,
+    PROGRESS, Progress, TIMELY_RECEIPTS, TimelyReceipt,
 };
 use crate::{Acknowledgement, Header, Interval};
 use nexbridge_log::Position;
@@ -41,6 +41,8 @@ pub(super) struct Book {
     first_new_interval: Option<Interval>,
     /// A copy of `EXCLUSIONS`.
     pub exclusions: Exclusions,
+    /// A copy of `PRICE_REPLICA_SEQUENCE`.
+    pub price_replica_sequence: Option<u64>,
     /// The number of rows in `CHAINS`.
     chain_count: usize,
     /// For the caller to take.
@@ -57,6 +59,7 @@ impl Book {
                 .collect(),
             first_new_interval: FIRST_NEW_INTERVAL.get(store, [0; 2])?,
             exclusions: EXCLUSIONS.get(store, [0; 2])?.unwrap_or_default(),
+            price_replica_sequence: PRICE_REPLICA_SEQUENCE.get(store, [0; 2])?,
             chain_count: CHAINS.scan_all(store)?.len(),
             decisions: Vec::new(),
         })
@@ -98,6 +101,7 @@ impl Book {
             Some(Command::Deadline(interval)) => self.apply_deadline(store, interval)?,
             Some(Command::Prices(list)) => self.apply_prices(store, &list.value)?,
             Some(Command::Publication(list)) => self.apply_publication(store, &list.value)?,
+            Some(Command::LostPrices(list)) => self.apply_lost_prices(store, &list.value)?,
             Some(Command::BeginRestoration { generation }) => self.begin_restoration(generation),
             Some(Command::BeginReportedRestoration { generation }) => {
                 self.begin_restoration(generation);

@@ -27,6 +27,7 @@ impl Book {
             return Ok(());
         }
         self.progress.price_sequence = list.sequence;
+        self.record_replica(store, list)?;
         let [first_interval, last_interval] =
             [first, last].map(|change| change.first_interval.max(cursor.interval));
         let keys = [first_interval, 0]..=[last_interval, 0];

@@ -177,7 +177,7 @@ impl<S: Store> Pool<S> {
             && self.get_leader_index(now).is_some()
             && !self.has_unknown_decision()
             && (self.book.progress.cursor.is_none()
-                || self.price_replicas.find_lost_prices(&self.book).is_none());
+                || !self.price_replicas.has_newer_prices(&self.book));
         let was_confirmed = self.freshness.is_log_confirmed;
         let is_confirmed = !self.has_lost_data() && (was_confirmed || has_evidence && is_complete);
         if is_confirmed != was_confirmed {

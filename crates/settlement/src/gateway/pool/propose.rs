@@ -55,7 +55,7 @@ impl<S: Store> Pool<S> {
             let submitted = self.price_lists.iter().map(|(list, _)| list);
             for list in submitted.chain(
                 self.price_replicas
-                    .find_lost_prices(&self.book)
+                    .get_lost_prices()
                     .filter(|_| is_caught_up),
             ) {
                 match &mut self.leader {

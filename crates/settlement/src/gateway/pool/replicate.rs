@@ -151,9 +151,12 @@ impl<S: Store> Pool<S> {
         replica: &LogReplica,
     ) -> io::Result<()> {
         match replica.key {
-            LogReplicaKey::Prices => {
-                (self.price_replicas).handle_returned_replica(&self.book, &self.manifest, replica)
-            }
+            LogReplicaKey::Prices => (self.price_replicas).handle_returned_replica(
+                &self.book,
+                &self.store,
+                &self.manifest,
+                replica,
+            )?,
             LogReplicaKey::Exclusions => {
                 restore_exclusion_list(&mut self.split_requests(now).1, replica);
             }
