@@ -80,6 +80,21 @@ pub(crate) fn transfer_to_directory_owner(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Creates `path` and its missing ancestors for the owner of the first existing one.
+fn create_data_directory(path: &Path) -> Result<()> {
+    let missing_paths = (path.ancestors())
+        .take_while(|ancestor| !ancestor.as_os_str().is_empty() && !ancestor.exists());
+    for missing_path in Vec::from_iter(missing_paths).into_iter().rev() {
+        (DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(missing_path))
+        .with_context(|| format!("cannot create the directory {}", missing_path.display()))?;
+        transfer_to_directory_owner(missing_path)?;
+    }
+    Ok(())
+}
+
 /// Creates `backup_directory`. The site may be running.
 pub fn back_up_site(data_directory: &Path, backup_directory: &Path) -> Result<()> {
     ensure!(
@@ -116,6 +131,8 @@ pub fn restore_site(backup_directory: &Path, data_directory: &Path) -> Result<No
         backup_directory.display()
     );
     let mut settings = OwnerSettings::load(backup_directory)?;
+    // The lock would create it for root.
+    create_data_directory(data_directory)?;
     let _lock = lock_data_directory(data_directory)?;
     nexbridge_ledger::restore_ledger(&ledger_path, data_directory)?;
     let identity = LedgerReader::open(&ledger_path)?.get_identity();
@@ -171,6 +188,25 @@ mod tests {
             assert_eq!(settings.min_charge_percent, expected_percent);
             settings.min_charge_percent = 30.0;
             settings.store(data.path()).unwrap();
+        }
+    }
+
+    #[test]
+    fn new_data_directory_belongs_to_the_owner_of_its_parent() {
+        let [backup, parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        std::fs::copy(FIXTURE_PATH, backup.path().join(LEDGER_FILE_NAME)).unwrap();
+        // Only root can create files for another user.
+        if parent.path().metadata().unwrap().uid() == 0 {
+            chown(parent.path(), Some(12_345), Some(12_345)).unwrap();
+        }
+        let data_directory = parent.path().join("site/data");
+        restore_site(backup.path(), &data_directory).unwrap();
+        let entries = std::fs::read_dir(&data_directory).unwrap();
+        let mut paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
+        paths.extend([parent.path().join("site"), data_directory]);
+        let expected_uid = parent.path().metadata().unwrap().uid();
+        for path in paths {
+            assert_eq!(path.metadata().unwrap().uid(), expected_uid, "{path:?}");
         }
     }
 
