@@ -1,5 +1,6 @@
 //! The public keys that an auditor trusts: those of a manifest.
 
+use nexbridge_fleet::update::ManifestUpdate;
 use nexbridge_settlement::{Certified, FleetId, GatewayKeys, Header, Interval, Schedule};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
@@ -56,6 +57,23 @@ impl FleetKeys {
     pub fn from_node_manifest(manifest: &NodeManifest) -> Self {
         let members = manifest.neighbors.iter().chain([&manifest.member]);
         Self::new(&manifest.parameters, members)
+    }
+
+    /// Also trusts the keys that `update` lists. The caller has verified the authority's signature.
+    pub fn add_update(&mut self, update: &ManifestUpdate) {
+        if update.parameters.fleet_id != self.fleet_id {
+            return;
+        }
+        for member in &update.members {
+            let keys = self.keys.entry(member.id).or_default();
+            if !keys.contains(&member.keys.signing) {
+                keys.push(member.keys.signing);
+            }
+        }
+        let gateway_keys = GatewayKeys::new(&update.parameters);
+        if !gateway_keys.0.is_empty() && !self.gateway_history.contains(&gateway_keys) {
+            self.gateway_history.push(gateway_keys);
+        }
     }
 
     fn new<'a>(parameters: &FleetParameters, members: impl Iterator<Item = &'a Member>) -> Self {

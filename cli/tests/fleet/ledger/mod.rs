@@ -4,6 +4,7 @@ mod close;
 mod migration;
 mod recovery;
 mod release_0_1_0;
+mod verify;
 
 use crate::harness::{TestFleet, wait_until};
 use nexbridge_fleet::host::{BATTERY_PROCESS_NAME, HostPlan};

@@ -3,6 +3,7 @@
 use super::arguments::SelectionArguments;
 use anyhow::{Result, ensure};
 use clap::Args;
+use nexbridge_fleet::update::read_stored_updates;
 use nexbridge_fleet::{read_current_manifest, read_node_manifest};
 use nexbridge_ledger::export::{ExportedRecords, Format, read_records};
 use nexbridge_ledger::migration::find_migration_problem;
@@ -16,7 +17,7 @@ use std::path::{Path, PathBuf};
 
 #[derive(Args)]
 pub struct VerifyArguments {
-    /// The fleet's manifest, or for one site's records its node manifest, which lacks former keys
+    /// The fleet's manifest, or for one site's records the node manifest of its first start
     #[arg(long, value_name = "FILE")]
     manifest: PathBuf,
     #[command(flatten)]
@@ -33,16 +34,25 @@ pub struct KeysArguments {
     manifest: PathBuf,
 }
 
-fn read_keys(path: &Path) -> Result<FleetKeys> {
+/// A node manifest has the keys of one revision, so the updates in `data_directories` extend it.
+fn read_keys(path: &Path, data_directories: &[PathBuf]) -> Result<FleetKeys> {
     Ok(match read_node_manifest(path) {
-        Ok(node) => FleetKeys::from_node_manifest(&node.value),
+        Ok(node) => {
+            let mut keys = FleetKeys::from_node_manifest(&node.value);
+            for directory in data_directories {
+                read_stored_updates(directory, node.value.parameters.authority_key)
+                    .iter()
+                    .for_each(|update| keys.add_update(update));
+            }
+            keys
+        }
         Err(_) => FleetKeys::from_manifest(&read_current_manifest(path)?),
     })
 }
 
 pub fn write_keys(arguments: &KeysArguments, mut output: impl Write) -> Result<()> {
     writeln!(output, "site_id,signing_key")?;
-    for (id, keys) in read_keys(&arguments.manifest)?.keys {
+    for (id, keys) in read_keys(&arguments.manifest, &[])?.keys {
         for key in keys {
             writeln!(output, "{},{}", id.0, hex::encode(key.0))?;
         }
@@ -58,7 +68,7 @@ fn parse_site_name(path: &Path) -> Option<NodeId> {
 
 /// Returns the number of problems.
 pub fn verify_ledgers(arguments: &VerifyArguments, mut output: impl Write) -> Result<usize> {
-    let keys = read_keys(&arguments.manifest)?;
+    let keys = read_keys(&arguments.manifest, &arguments.ledgers)?;
     let selection = arguments
         .selection
         .get_selection()
@@ -136,5 +146,11 @@ pub fn verify_ledgers(arguments: &VerifyArguments, mut output: impl Write) -> Re
         "there are no records to verify"
     );
     write!(output, "{findings}")?;
+    if !findings.problems.is_empty() && read_node_manifest(&arguments.manifest).is_ok() {
+        log::warn!(
+            "{} is a node manifest and may lack the keys of other revisions; check any rejected signature with the fleet's manifest",
+            arguments.manifest.display()
+        );
+    }
     Ok(findings.problems.len())
 }

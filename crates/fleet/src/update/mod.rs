@@ -16,7 +16,7 @@ mod tests;
 pub use delta::{MAX_UPDATE_LENGTH, ManifestUpdate};
 pub use replicator::HANDOVER_TIMEOUT;
 pub use service::ManifestService;
-pub use store::ManifestStore;
+pub use store::{ManifestStore, read_stored_updates};
 
 pub(crate) use delta::UPDATE;
 pub(crate) use store::UpdateLog;

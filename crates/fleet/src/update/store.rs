@@ -16,6 +16,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
+const LOG_DIRECTORY_NAME: &str = "manifest-updates";
+
 /// One file per update, without gaps from revision 2 to `revision`.
 pub(crate) struct UpdateLog {
     directory: PathBuf,
@@ -114,6 +116,17 @@ impl UpdateLog {
     }
 }
 
+/// Returns the updates in a node's `data_directory`, up to the first that is unreadable or not signed by `authority_key`.
+pub fn read_stored_updates(data_directory: &Path, authority_key: SignerKey) -> Vec<ManifestUpdate> {
+    let mut log = UpdateLog::new(data_directory.join(LOG_DIRECTORY_NAME), authority_key);
+    let read_next = || {
+        (log.replay_next()
+            .inspect_err(|error| log::warn!("{error:#}")))
+        .ok()?
+    };
+    std::iter::from_fn(read_next).collect()
+}
+
 fn write_update_file(path: &Path, content: &[u8]) -> Result<()> {
     let directory = get_parent_directory(path);
     if !directory.is_dir() {
@@ -193,7 +206,7 @@ impl ManifestStore {
 
     fn open(mut current: Current, data_directory: &Path) -> Self {
         let authority_key = current.excerpt.parameters.authority_key;
-        let mut log = UpdateLog::new(data_directory.join("manifest-updates"), authority_key);
+        let mut log = UpdateLog::new(data_directory.join(LOG_DIRECTORY_NAME), authority_key);
         let mut key_tracker = KeyTracker::new(&current.excerpt.parameters);
         while let Some(update) = log.replay_next().unwrap_or_else(|error| {
             log::warn!("{error:#}; fetching it again from a neighbor");

@@ -161,3 +161,45 @@ fn compare_copies(receipts: &BTreeMap<ReceiptKey, &CheckedReceipt>, findings: &m
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_settlement::CommitmentSum;
+    use nexbridge_types::{Member, NodeManifest, SecretKey};
+
+    /// A known issue: the checks between receipts start only after all have been read.
+    #[test]
+    #[should_panic(expected = "the audit retains")]
+    fn memory_of_an_audit_is_independent_of_its_selection() {
+        let public_keys = SecretKey::from_bytes([1; 32]).derive_public_keys();
+        let keys = FleetKeys::from_node_manifest(&NodeManifest {
+            parameters: Default::default(),
+            member: Member::new(NodeId(0), public_keys, None, Default::default()),
+            neighbors: Vec::new(),
+        });
+        let count_retained_receipts = |interval_count: Interval| {
+            let mut audit = Audit::new(&keys, 0..=interval_count);
+            for interval in 0..interval_count {
+                let checked = CheckedReceipt {
+                    interval,
+                    intervals: interval..interval + 1,
+                    acknowledgement: None,
+                    is_final: false,
+                    weight_kwh: None,
+                    commitment_sum: CommitmentSum::default(),
+                    record_count: 1,
+                    link_records: Vec::new(),
+                };
+                let key = (NodeId(0), interval + 1);
+                audit.add_verdicts(Source::Ledger, vec![(key, interval, Ok(checked))]);
+            }
+            audit.chains.values().map(Chain::len).sum::<usize>()
+        };
+        let [day_count, month_count] = [288, 31 * 288].map(count_retained_receipts);
+        assert!(
+            month_count <= day_count,
+            "the audit retains {month_count} receipts for a month and {day_count} for a day"
+        );
+    }
+}

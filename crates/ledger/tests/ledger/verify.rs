@@ -256,7 +256,7 @@ fn list_problems(books: &Books, keys: &FleetKeys, site: u32) -> Vec<String> {
     audit.check_receipts().problems
 }
 
-/// A known issue: a node manifest has no former keys.
+/// A known issue: neither a later node manifest nor an update has the keys of the first revision.
 #[test]
 #[should_panic(expected = "genuine receipts are rejected")]
 fn node_manifest_verifies_receipts_from_before_a_gateway_rekey() {
