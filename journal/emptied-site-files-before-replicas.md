@@ -17,6 +17,7 @@ Meanwhile it replicates nothing, because a restart would take those readings for
 
 I first waited an hour. 45 of 400 seeds of `--random-faults --settlement` then failed. In the five that I read, a neighbor was dead for good and others were emptied too.
 A site cannot tell such a neighbor from one that will return, so beyond the deadline for saving the two promises conflict.
+Until that deadline, both histories give it the same messages. It must file in the first, and a saved receipt never changes, so it cannot divide the energy again in the second. It marks the estimate.
 
 Tests: `emptied_site_waits_for_a_neighbor_with_its_replicas`, `energy_whose_replicas_are_lost_too_is_marked`,
 `energy_whose_replicas_are_too_late_is_marked`. `energy_whose_replicas_are_too_late_keeps_its_intervals` is expected to fail.

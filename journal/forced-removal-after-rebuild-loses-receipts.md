@@ -21,3 +21,11 @@ would fill their 40,000 files in ten months at 4,000 sites.
 
 **A site that fails after its report.** A model tester read in the code that such a site's replicas were not fetched until it was retired, so an ended period lacked its receipt.
 The log now also fetches those that a site has yet to return. `ended_period_keeps_the_receipt_of_a_site_that_fails_while_it_returns_newer_ones` shows it.
+
+**What remains.** A member that had not finished an ended period needs `--accept` after a rebuild. In one history it never returned. In the other it returned, filed a receipt,
+and failed again, and the gateways lost their disks before a holder had stored that receipt. The rebuilt log gets the same replicas in both, and `--final` is right only in the first, so the close refuses.
+A marker of absence in the replica does not help, because the same loss leaves it outdated. An acknowledgement that waits for a holder would, but one absent holder could then stall saving.
+`rebuild_loses_receipt_of_ended_period.py` shows it.
+
+A member that never returns after the loss has its receipts of the running period only in its own ledger, and its file closes that period. Replicating every receipt exceeds the
+holders' budget of 8 receipts per second in large fleets. `running_period_keeps_the_receipt_of_a_site_that_is_removed_after_the_loss` is expected to fail.

@@ -36,3 +36,6 @@ A model tester read that four added neighbors that never start evict the only co
 neighbor has answered (`neighbors_that_never_start_evict_no_key_shares`).
 
 A model tester found that a backup of 0.2.0 does not open the receipts after it once the key is lost too. That backup holds no secret, and key shares must not open receipts, so no restore can change that. The manual now names the backups that suffice.
+
+A backup from before a rekey cannot open later receipts either: the rekey may follow a disclosure, and whoever stole the old key knows all secrets of that backup.
+`backup_from_before_a_rekey_opens_later_receipts` and `owner_without_any_secret_opens_earlier_receipts` are expected to fail.

@@ -13,5 +13,5 @@
 **What remains.** An update lists new keys, so a later node manifest can lack those of the first revision. A receipt under an unknown former key and a forged one then look the same,
 and `verify` warns that only the fleet's manifest decides. `node_manifest_verifies_receipts_from_before_a_gateway_rekey` is expected to fail.
 
-`verify` also keeps a summary of every selected receipt in memory. Dropping the old ones needs all inputs in the order of time, and exports are in any order. `--day` bounds it.
+`verify` also keeps a summary of every selected receipt in memory. Dropping the old ones needs all inputs in the order of time, and exports are in any order. `--day` bounds it for ledgers.
 `memory_of_an_audit_is_independent_of_its_selection` is expected to fail.

@@ -94,4 +94,42 @@ mod tests {
             assert_eq!(has_old_root, kept_item != "nothing", "{kept_item}");
         }
     }
+
+    /// Returns whether a site with a new key and an empty disk has the root of `lost_secret` after a restore.
+    fn has_root_after_restore(backup_directory: &Path, lost_secret: &SecretKey) -> bool {
+        let [keys, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        copy_history_keys(backup_directory, data.path()).unwrap();
+        let (new_secret, key_path) = (SecretKey::from_bytes([9; 32]), keys.path().join("7.key"));
+        merge_history_keys(&new_secret, &key_path, Some(data.path()))
+            .contains(&StatementRoot::from_secret(lost_secret))
+    }
+
+    /// A known issue: a key may be replaced because it was disclosed, so its root must not give the next.
+    #[test]
+    #[should_panic(expected = "the receipts after the rekey are unreadable")]
+    fn backup_from_before_a_rekey_opens_later_receipts() {
+        let [keys, data, backup] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let secrets = [1, 2].map(|byte| SecretKey::from_bytes([byte; 32]));
+        merge_history_keys(&secrets[0], &keys.path().join("7.key"), Some(data.path()));
+        copy_history_keys(data.path(), backup.path()).unwrap();
+        merge_history_keys(&secrets[1], &keys.path().join("7.key"), Some(data.path()));
+        assert!(has_root_after_restore(backup.path(), &secrets[0]));
+        assert!(
+            has_root_after_restore(backup.path(), &secrets[1]),
+            "the receipts after the rekey are unreadable"
+        );
+    }
+
+    /// A known issue: such an owner cannot be told from an authority that enrolls a key of its own.
+    #[test]
+    #[should_panic(expected = "the receipts of the lost key are unreadable")]
+    fn owner_without_any_secret_opens_earlier_receipts() {
+        let [keys, data, empty_backup] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let secret = SecretKey::from_bytes([1; 32]);
+        merge_history_keys(&secret, &keys.path().join("7.key"), Some(data.path()));
+        assert!(
+            has_root_after_restore(empty_backup.path(), &secret),
+            "the receipts of the lost key are unreadable"
+        );
+    }
 }
