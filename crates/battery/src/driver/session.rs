@@ -185,7 +185,11 @@ impl Session {
         registration: &(Registry, Token),
     ) -> std::io::Result<()> {
         if self.connection.is_none() && now >= self.reconnect_at {
-            self.address.address = self.resolver.choose_address(self.address.address);
+            // At least two connections have failed since the last successful poll.
+            let is_unreachable = self.reconnect_delay > 2 * MIN_RECONNECT_DELAY;
+            self.address.address = self
+                .resolver
+                .choose_address(self.address.address, is_unreachable);
             let link = Link::open(self.address.address, self.address.unit_id, self.pipelining)?;
             let points = list_points(&self.address.description);
             let stage = if points.iter().any(|(point, _)| point.model.is_some()) {
