@@ -259,8 +259,7 @@ impl Device {
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
         }
         self.reading = Some((now, reading));
-        self.idle_since = (self.is_idle(now) && !reading.is_under_local_control)
-            .then(|| self.idle_since.unwrap_or(now));
+        self.idle_since = self.is_idle(now).then(|| self.idle_since.unwrap_or(now));
         self.check_direction(now, &reading);
         self.update_uncontrolled_power(now, &reading);
         if let Some(ramp) = &mut self.ramp {

@@ -25,15 +25,17 @@ impl Device {
         self.is_drained = is_drained;
     }
 
-    /// Whether the latest poll shows the battery at 0 W. A battery that does not answer is not idle.
+    /// Whether the latest poll shows the battery at 0 W. A battery that does not answer is not idle, and neither
+    /// is one that another controller may start at any time.
     pub fn is_idle(&self, now: Instant) -> bool {
         self.failed_at.is_none()
             && !self.is_power_stale()
-            && (self.get_fresh_reading(now)).is_some_and(|reading| self.is_idle_reading(&reading))
+            && (self.get_fresh_reading(now)).is_some_and(|reading| {
+                !reading.is_under_local_control && self.is_idle_reading(&reading)
+            })
     }
 
-    /// The same for every reading of the last `IDLE_CONFIRMATION_TIME`. A power that only passes through 0 W is not idle,
-    /// and neither is a battery that another controller may start at any time.
+    /// The same for every reading of the last `IDLE_CONFIRMATION_TIME`. A power that only passes through 0 W is not idle.
     pub fn has_stayed_idle(&self, now: Instant) -> bool {
         self.is_idle(now)
             && (self.idle_since).is_some_and(|time| now - time >= IDLE_CONFIRMATION_TIME)

@@ -281,6 +281,7 @@ fn battery_under_local_control_has_not_stayed_idle() {
             ..BatteryReading::default()
         };
         device.handle_reading(now, Some(reading));
+        assert_eq!(device.is_idle(now), time_s >= 20, "at {time_s} s");
         assert_eq!(device.has_stayed_idle(now), time_s == 24, "at {time_s} s");
     }
 }
