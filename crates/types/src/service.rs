@@ -84,7 +84,8 @@ pub struct RoundReport {
     pub fleet_time: Option<FleetTime>,
     /// Whether `fleet_time` rests on a few clocks, so that it may still be corrected by any amount.
     pub is_time_provisional: bool,
-    /// Replaces `fleet_time` at a site that has only a provisional time, and no clock that could contradict it.
+    /// Replaces `fleet_time` at a site that has only a provisional time, and either no clock that could
+    /// contradict it or a wall clock that is ahead of it.
     pub unverified_time: Option<FleetTime>,
     /// At a gateway whose time is provisional, the latest time that most of the entry sites' own clocks have
     /// reached. `None` if all of those were reset.

@@ -147,6 +147,9 @@ impl FleetClock {
         if own.source == TimeSource::Saved {
             return None;
         }
+        if self.is_wall_clock_ahead(now, time) {
+            return None;
+        }
         if time.0 <= own.time.0 + MIN_STEP_MS {
             return Some(time);
         }
@@ -155,11 +158,19 @@ impl FleetClock {
         (now - since >= PROVISIONAL_SAVE_DELAY).then_some(own.time)
     }
 
+    /// Whether only the wall clock shows that `time` is slow. Either may be wrong, so the site books by neither.
+    fn is_wall_clock_ahead(&self, now: Instant, time: FleetTime) -> bool {
+        self.continue_established_time(now).is_none()
+            && (self.estimate_time(now)).is_some_and(|own| own.time.0 > time.0 + MIN_STEP_MS)
+    }
+
     /// See [`nexbridge_types::RoundReport::unverified_time`].
     pub fn find_unverified_time(&self, now: Instant) -> Option<FleetTime> {
-        let is_unverified =
-            self.is_site && self.is_provisional && self.build_site_clock_time(now).is_none();
-        self.get_time(now).filter(|_| is_unverified)
+        let time = self
+            .get_time(now)
+            .filter(|_| self.is_site && self.is_provisional)?;
+        (self.build_site_clock_time(now).is_none() || self.is_wall_clock_ahead(now, time))
+            .then_some(time)
     }
 
     /// Returns the last established time that this node has saved, if its boot clock carries it.

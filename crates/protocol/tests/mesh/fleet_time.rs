@@ -340,6 +340,24 @@ fn site_with_a_reset_clock_books_no_energy_by_a_fast_provisional_time() {
 }
 
 #[test]
+fn site_with_a_correct_clock_books_no_energy_by_a_slow_provisional_time() {
+    let mut network = start_ring(6, 1);
+    network.partition(&[0, 6]);
+    network.run_for(10.0);
+    network.machines[6].wall_offset_ms = -40_000;
+    reboot_hosts(&mut network, [0, 6]);
+    for _ in 0..600 {
+        network.run_for(0.1);
+        if let Some(time) = (network.hosts[0].observer.round).and_then(|round| round.fleet_time) {
+            let lag_ms = WALL_ORIGIN_MS + network.now.0 as i64 / 1000 - time.0 as i64;
+            assert!(lag_ms < 2_000, "the booking time is behind by {lag_ms} ms");
+        }
+    }
+    let round = network.hosts[0].observer.round.unwrap();
+    assert!(round.unverified_time.is_some() && round.is_in_service);
+}
+
+#[test]
 fn site_clock_does_not_overrule_the_gateway_however_long_the_two_are_alone() {
     let mut network = start_ring(6, 1);
     network.machines.fill(Default::default());
