@@ -67,6 +67,30 @@ fn pool_takes_the_records_of_absent_late_and_disagreeing_sites() {
 }
 
 #[test]
+fn restart_of_the_gateways_does_not_repeat_the_wait_for_an_absent_site() {
+    let mut fleet = start_fleet(1);
+    fleet.set_isolated(NodeId(3), true);
+    // The next interval ends after 2 s, and has its deadline after 17 s.
+    fleet.run_for(16);
+    let count_pending_sites = |fleet: &Fleet| {
+        fleet
+            .sites
+            .values()
+            .filter(|site| site.pending.is_some())
+            .count()
+    };
+    assert_eq!(count_pending_sites(&fleet), 4);
+    let sequence = fleet.sites[&NodeId(4)].get_last().unwrap().sequence;
+    for index in 0..3 {
+        let mut store = fleet.get_pool(index).get_store().clone();
+        store.set_current(true);
+        fleet.restart_gateway(index, store);
+    }
+    fleet.run_for(10);
+    assert!(fleet.sites[&NodeId(4)].get_last().unwrap().sequence > sequence);
+}
+
+#[test]
 fn first_receipt_wins_and_restores_an_empty_site_from_one_gateway() {
     let mut fleet = start_fleet(2);
     fleet.set_isolated(get_gateway_id(0), true);

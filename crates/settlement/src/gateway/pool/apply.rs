@@ -1,6 +1,7 @@
 //! Applies the committed commands, and signs and publishes their decisions.
 
 use super::Pool;
+use crate::Schedule;
 use crate::gateway::book::Decision;
 use crate::gateway::certificates::{Certifier, Subject, sign_decision, store_signature};
 use crate::gateway::command::{Command, Item};
@@ -9,13 +10,16 @@ use crate::gateway::store::Store;
 use crate::gateway::tables::StoredSignature;
 use crate::transport::message::Message;
 use nexbridge_log::State;
-use nexbridge_types::Instant;
+use nexbridge_types::{FleetTime, Instant};
 use std::io;
+use std::time::Duration;
 
 /// About 0.1 s of work, so that heartbeats continue while a gateway catches up.
 const MAX_STEP_ITEM_COUNT: usize = 1_000;
 /// A gateway that replays entries further behind than this signs them only on request.
 const MAX_SIGNING_LAG: u64 = 1_000;
+/// The remaining 5 s until the deadline let the sites repeat the receipts that a restart has lost.
+const MAX_EARLIER_HEADER_AGE: Duration = Duration::from_secs(10);
 
 impl<S: Store> Pool<S> {
     pub(super) fn can_apply_entry(&self) -> bool {
@@ -88,6 +92,23 @@ impl<S: Store> Pool<S> {
             self.delivery.discard_before(cursor.interval);
         }
         Ok(())
+    }
+
+    /// Dates the open headers of an earlier process by their intervals' ends, so that a restart does not repeat
+    /// the wait for their deadlines. `time` is the fleet time at `now`.
+    pub(super) fn date_earlier_headers(&mut self, now: Instant, time: FleetTime) {
+        let Some((started_at, intervals)) = self.undated_headers.take() else {
+            return;
+        };
+        let schedule = Schedule::new(&self.manifest.parameters);
+        for interval in
+            intervals.filter(|interval| *interval >= self.book.progress.first_open_interval)
+        {
+            let age =
+                Duration::from_millis(time.0.saturating_sub(schedule.get_end_time(interval).0));
+            let header_time = (now - age.min(MAX_EARLIER_HEADER_AGE)).min(started_at);
+            self.header_times.insert(interval, header_time);
+        }
     }
 
     fn handle_decision(&mut self, now: Instant, decision: Decision, is_recent: bool) {

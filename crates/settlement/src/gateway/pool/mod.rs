@@ -39,6 +39,7 @@ use nexbridge_types::{
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -100,8 +101,10 @@ pub struct Pool<S> {
     leader: Option<Leader>,
     /// The gateway to which items were last forwarded, and the bytes that it may not have received yet.
     forwarding: Option<(u8, usize)>,
-    /// When this gateway applied the header of each open interval, or started.
+    /// When this gateway applied the header of each open interval, or an estimate for an earlier process.
     header_times: BTreeMap<Interval, Instant>,
+    /// The start of the process, and the open intervals at that time, until it has the fleet time.
+    undated_headers: Option<(Instant, RangeInclusive<Interval>)>,
     newest_header: Option<Certified<Header>>,
     /// The newest header that a site has shown and the applied state lacks, with its arrival time.
     unknown_header: Option<(Certified<Header>, Instant)>,
@@ -142,6 +145,7 @@ impl<S: Store> Pool<S> {
         let book = Book::open(&store)?;
         let newest_header = book.read_newest_header(&store)?;
         let newest_interval = newest_header.map(|header| header.interval);
+        let first_open_interval = book.progress.first_open_interval;
         let fleet_id = manifest.parameters.fleet_id;
         // Release 0.2.0 has stored the fleet's id only in the headers.
         let stored_id = FLEET_ID
@@ -185,6 +189,7 @@ impl<S: Store> Pool<S> {
                 .map(|interval| (interval, now))
                 .into_iter()
                 .collect(),
+            undated_headers: newest_interval.map(|interval| (now, first_open_interval..=interval)),
             newest_header: None,
             unknown_header: None,
             unknown_acknowledgements: BTreeMap::new(),

@@ -56,7 +56,12 @@ impl<S: Store> Pool<S> {
                 };
                 *forwarded_length = 0;
             }
-            ServiceEvent::Round(ref report) => self.delivery.handle_round(now, report),
+            ServiceEvent::Round(ref report) => {
+                self.delivery.handle_round(now, report);
+                if let Some(time) = report.fleet_time {
+                    self.date_earlier_headers(now, time);
+                }
+            }
             ServiceEvent::Message { peer, ref payload } => {
                 if let Some(index) = peer.get_gateway_index() {
                     if let Some(message) = decode_tagged(PEER_TAG, payload) {
