@@ -368,11 +368,17 @@ fn frozen_power_that_a_miscalibrated_level_confirms_is_not_billed() {
     }
 }
 
+/// The level jumps against the power in the second in which the power freezes.
+#[test]
+fn frozen_power_that_a_recalibrated_level_confirms_is_not_billed() {
+    assert_eq!(run_random_device(4_105, true).compute_error_wh(), 0);
+}
+
 /// A known issue: the level sticks while the power is frozen, as if the register counted too fast.
 #[test]
 #[should_panic(expected = "right: 0")]
 fn frozen_power_that_a_stuck_level_confirms_is_not_billed() {
-    assert_eq!(run_random_device(4_105, true).compute_error_wh(), 0);
+    assert_eq!(run_random_device(39_225, true).compute_error_wh(), 0);
 }
 
 #[test]
@@ -603,6 +609,20 @@ fn false_exchange_is_marked_until_the_level_undoes_it() {
         device.run_for(1, 0.8);
     }
     assert_eq!(device.compute_error_wh(), 0);
+}
+
+/// The owner expects this exchange, so the orientation is not doubtful.
+#[test]
+fn exchange_that_corrects_earlier_counts_is_marked() {
+    let mut device = Device::new(NO_DEFECTS);
+    (device.is_reversed, device.is_power_negated) = (true, true);
+    let has_exchanged = (0..100).any(|_| {
+        device.run_for(1, 1.0);
+        let meter = device.meter.as_ref().unwrap().get_meter();
+        meter.get_sample().meter.is_reversed
+    });
+    assert!(has_exchanged && device.max_error_wh > 0);
+    assert!(device.has_estimated_within(1));
 }
 
 #[test]
