@@ -73,6 +73,8 @@ pub struct StoredState {
     pub migration: Option<Migration>,
     /// Whether the store is a restored backup, which may lack the newest receipts.
     pub is_restored: bool,
+    /// Whether the store was found empty or old, and the site has built no receipt since.
+    pub has_lost_readings: bool,
     pub log_replicas: Vec<LogReplica>,
 }
 
@@ -90,6 +92,8 @@ pub struct StoreRequest {
     pub replicas: ReplicaChanges,
     /// Clears `StoredState::is_restored`.
     pub has_newest_receipt: bool,
+    /// Replaces `StoredState::has_lost_readings`.
+    pub has_lost_readings: Option<bool>,
     /// Asks for this acknowledged entry, after the changes.
     pub read_sequence: Option<Sequence>,
     /// Each replaces the replica with its key. They need not be atomic with the other changes.
@@ -117,6 +121,7 @@ pub struct MemoryStore {
     pub undated_sample: Option<Sample>,
     pub replicas: BTreeMap<ReplicaKey, Vec<u8>>,
     pub is_restored: bool,
+    pub has_lost_readings: bool,
     pub migration: Option<Migration>,
     pub log_replicas: BTreeMap<LogReplicaKey, LogReplica>,
 }
@@ -133,6 +138,7 @@ impl MemoryStore {
             replicas: self.replicas.clone(),
             migration: self.migration,
             is_restored: self.is_restored,
+            has_lost_readings: self.has_lost_readings,
             log_replicas: self.log_replicas.values().cloned().collect(),
         }
     }
@@ -166,6 +172,7 @@ impl MemoryStore {
             };
         }
         self.is_restored &= !request.has_newest_receipt;
+        self.has_lost_readings = request.has_lost_readings.unwrap_or(self.has_lost_readings);
         let entry = (request.read_sequence).and_then(|sequence| self.find_saved_entry(sequence));
         StoreResponse::Stored {
             gaps: self.list_gaps(),

@@ -16,6 +16,8 @@ use std::fs::File;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+/// This table exists while `StoredState::has_lost_readings` is true.
+const LOST_READINGS_TABLE: &str = "lost_readings";
 /// `synchronous = FULL` makes each commit survive a power loss.
 const SETTINGS: &str = "
     PRAGMA journal_mode = WAL;
@@ -87,6 +89,7 @@ impl LedgerWriter {
             writer.stored_owner = contents.owner;
         }
         state.is_restored = contents.is_restored;
+        state.has_lost_readings = connection.table_exists(None, LOST_READINGS_TABLE)?;
         writer.connection = Some(connection);
         Ok((writer, state))
     }
@@ -147,6 +150,13 @@ impl LedgerWriter {
         }
         if request.has_newest_receipt {
             transaction.execute_batch(&format!("DROP TABLE IF EXISTS {RESTORED_TABLE}"))?;
+        }
+        if let Some(has_lost_readings) = request.has_lost_readings {
+            transaction.execute_batch(&if has_lost_readings {
+                format!("CREATE TABLE IF NOT EXISTS {LOST_READINGS_TABLE} (id INTEGER) STRICT")
+            } else {
+                format!("DROP TABLE IF EXISTS {LOST_READINGS_TABLE}")
+            })?;
         }
         transaction.commit()?;
         self.stored_owner = Some(self.owner);

@@ -63,6 +63,7 @@ fn sqlite_store_answers_like_the_reference_store() {
                 )]
                 .into(),
                 has_newest_receipt: rng.random(),
+                has_lost_readings: rng.random_bool(0.5).then(|| rng.random()),
                 read_sequence: Some(rng.random_range(0..=INTERVAL_COUNT)),
             };
             let response = writer.execute_request(&request).unwrap();

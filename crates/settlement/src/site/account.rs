@@ -3,7 +3,7 @@
 use super::checkpoint::Checkpoint;
 use super::draft::Draft;
 use super::meter::{ChargeMask, Limits, MAX_READING_GAP_MS, build_sample};
-use super::recorder::Recorder;
+use super::recorder::{Recorder, is_undivided};
 use crate::store::{Gap, Migration, StoreRequest, StoredState};
 use crate::{
     AcknowledgedReceipt, Acknowledgement, Amount, Certified, ChainStart, Entry, Header, Interval,
@@ -50,7 +50,9 @@ pub(super) struct Account {
     pending_checkpoint: Option<Checkpoint>,
     /// Whether the store was empty or old, and no receipt has been built since.
     pub has_lost_readings: bool,
-    /// That of a neighbor's checkpoint that has shown this.
+    /// The value of `has_lost_readings` in the store.
+    is_loss_stored: bool,
+    /// That of a neighbor's checkpoint that has shown the loss.
     lost_sequence: Option<Sequence>,
     /// `None` until there is a sample to start from.
     pub recorder: Option<Recorder>,
@@ -74,11 +76,6 @@ impl Account {
         let saved = state.last_saved.as_ref().map(SavedReceipt::new);
         let pending_checkpoint = state.pending.as_ref().and_then(Checkpoint::from_entry);
         let pending_sample = pending_checkpoint.map(|checkpoint| checkpoint.last_sample);
-        // A receipt that the gateways have returned lacks the neighbors' signatures.
-        let is_returned =
-            |entry: &Entry| entry.peer_signatures.len() < entry.receipt.value.links.len();
-        let has_lost_readings = state.is_restored
-            || (state.pending.is_none() && state.last_saved.as_ref().is_some_and(is_returned));
         let start = match &saved {
             Some(saved) => (saved.checkpoint)
                 .map(|checkpoint| checkpoint.last_sample)
@@ -95,10 +92,12 @@ impl Account {
             saved,
             pending: state.pending,
             pending_checkpoint,
-            has_lost_readings,
+            has_lost_readings: state.is_restored || state.has_lost_readings,
+            is_loss_stored: state.has_lost_readings,
             lost_sequence: None,
-            recorder: start
-                .map(|(sample, interval)| Recorder::new(sample, interval, &state.readings, limits)),
+            recorder: start.map(|(sample, interval)| {
+                Recorder::new(sample, interval, &state.readings, schedule, limits)
+            }),
             is_meter_current: false,
             restored_readings: Vec::new(),
             migration: state.migration,
@@ -165,12 +164,16 @@ impl Account {
     }
 
     /// Returns the first interval whose reading holds later intervals' energy too, because the store
-    /// has lost their readings.
+    /// has lost their readings. Only the estimate mark of that reading may show the loss.
     pub fn find_undivided_interval(&self) -> Option<Interval> {
-        let recorder = self.recorder.as_ref().filter(|_| self.has_lost_readings)?;
-        (recorder.get_readings().iter())
+        (self.recorder.as_ref()?.get_readings().iter())
+            .filter(|reading| self.has_lost_readings || reading.is_estimated)
             .find(|reading| self.schedule.get_interval(reading.end.time) > reading.interval)
             .map(|reading| reading.interval)
+    }
+
+    pub fn may_lack_readings(&self) -> bool {
+        self.has_lost_readings || self.find_undivided_interval().is_some()
     }
 
     pub fn get_acknowledgement(&self) -> Option<&Acknowledgement> {
@@ -190,10 +193,12 @@ impl Account {
         let (limits, sample) = (self.limits, build_sample(time, reading, charge));
         self.start_recorder(sample);
         let is_late = self.has_closed_outage_start();
+        let (schedule, is_after_gap) = (self.schedule, !self.is_meter_current);
         let recorder = self.start_recorder(sample);
-        recorder.handle_reading(time, reading, charge, limits);
-        if is_late {
-            recorder.mark_as_estimated(recorder.get_open_interval());
+        let increase = recorder.handle_reading(time, reading, charge, limits);
+        let interval = recorder.get_open_interval();
+        if is_late || is_after_gap && is_undivided(schedule, interval, time, increase, limits) {
+            recorder.mark_as_estimated(interval);
         }
         self.is_meter_current = true;
     }
@@ -212,8 +217,9 @@ impl Account {
             .map_or(self.schedule.get_interval(sample.time), |last| {
                 last.next_interval
             });
-        (self.recorder)
-            .get_or_insert_with(|| Recorder::new(sample, next_interval, &[], self.limits))
+        (self.recorder).get_or_insert_with(|| {
+            Recorder::new(sample, next_interval, &[], self.schedule, self.limits)
+        })
     }
 
     pub fn has_read_meter(&self) -> bool {
@@ -416,8 +422,9 @@ impl Account {
         };
         (self.restored_readings).retain(|reading| reading.interval >= next_interval);
         if let Some(billed) = billed {
-            let recorder = (self.recorder)
-                .get_or_insert_with(|| Recorder::new(billed, next_interval, &[], self.limits));
+            let recorder = (self.recorder).get_or_insert_with(|| {
+                Recorder::new(billed, next_interval, &[], self.schedule, self.limits)
+            });
             self.is_meter_current &=
                 recorder.rebase(billed, next_interval, &self.restored_readings, self.limits);
         } else {
@@ -474,7 +481,10 @@ impl Account {
         if let Some(recorder) = &mut self.recorder {
             request.readings = recorder.take_unstored_readings();
         }
+        request.has_lost_readings = Some(self.has_lost_readings)
+            .filter(|is_lost| std::mem::replace(&mut self.is_loss_stored, *is_lost) != *is_lost);
         let has_changes = !request.readings.is_empty()
+            || request.has_lost_readings.is_some()
             || !request.entries.is_empty()
             || request.undated_sample.is_some()
             || request.has_newest_receipt;

@@ -218,7 +218,7 @@ impl SiteSettlement {
             return;
         };
         // After a restart, these readings would pass for the lost ones.
-        if self.account.has_lost_readings
+        if self.account.may_lack_readings()
             && !self
                 .replicas
                 .has_returned_reading_from(readings[0].interval)
@@ -381,8 +381,7 @@ impl SiteSettlement {
             }
             (None, _) => {}
         }
-        let power = reading.map(|reading| reading.power);
-        self.retirement.update(time, &self.manifest.member, power);
+        self.retirement.update(time, &self.manifest.member, reading);
     }
 
     fn handle_uplink_event(&mut self, now: Instant, event: Event) {
@@ -754,7 +753,7 @@ impl Service for SiteSettlement {
             restore_deadline,
             self.outage_deadline,
             self.replica_deadline
-                .filter(|_| self.account.has_lost_readings),
+                .filter(|_| self.account.may_lack_readings()),
             self.replicas.get_store_deadline(),
             self.undated_readings.get_store_deadline(),
             self.get_timer_deadline(),

@@ -3,13 +3,14 @@
 //! The invariant: the readings form a chain from the last billed sample, in which each starts at its
 //! predecessor's end. So whatever a disk loses, no energy is skipped or billed twice.
 
-use super::meter::{FreezeFilter, Limits, measure_gap};
-use crate::{Interval, MaskedCharge, Reading, Registers, Sample};
+use super::meter::{FreezeFilter, Limits, MAX_READING_GAP_MS, measure_gap};
+use crate::{Interval, MaskedCharge, Reading, Registers, Sample, Schedule};
 use nexbridge_types::{BatteryReading, FleetTime};
 use std::cmp::Reverse;
 use std::ops::Range;
 
 pub(super) struct Recorder {
+    schedule: Schedule,
     /// The end of the last acknowledged receipt.
     billed: Sample,
     /// Sorted by interval, and never empty. The last is open.
@@ -63,11 +64,25 @@ fn connect_samples(
     })
 }
 
+/// Whether a gap in the readings that starts in `interval` and ends at `end_time` may hide later intervals' energy.
+/// A crash cannot be told from lost readings, unless `increase` is as small as that of a battery that has stopped.
+pub(super) fn is_undivided(
+    schedule: Schedule,
+    interval: Interval,
+    end_time: FleetTime,
+    increase: Registers,
+    limits: Limits,
+) -> bool {
+    end_time.0 > schedule.get_end_time(interval).0 + MAX_READING_GAP_MS
+        && increase.discharged_wh + increase.charged_wh > limits.get_tolerance_wh()
+}
+
 /// Chains `readings` from `billed`. They may come from an older or newer disk than `billed` did.
 fn build_chain(
     billed: Sample,
     next_interval: Interval,
     readings: &[Reading],
+    schedule: Schedule,
     limits: Limits,
 ) -> Vec<Reading> {
     let mut chain = vec![build_empty_reading(next_interval, billed)];
@@ -80,7 +95,8 @@ fn build_chain(
         if let Some(gap) = connect_samples(last.interval, last.end, reading.start, limits) {
             last.end = gap.end;
             last.metered += gap.metered;
-            last.is_estimated |= gap.is_estimated;
+            last.is_estimated |= gap.is_estimated
+                || is_undivided(schedule, last.interval, gap.end.time, gap.metered, limits);
         }
         let connected = if reading.start == last.end {
             Some(*reading)
@@ -141,12 +157,14 @@ impl Recorder {
         billed: Sample,
         next_interval: Interval,
         stored: &[Reading],
+        schedule: Schedule,
         limits: Limits,
     ) -> Self {
-        let readings = build_chain(billed, next_interval, stored, limits);
+        let readings = build_chain(billed, next_interval, stored, schedule, limits);
         let open = readings[readings.len() - 1];
         let is_store_due = readings != stored;
         Self {
+            schedule,
             billed,
             meter: FreezeFilter::new(open.end, limits),
             unstored_interval: if is_store_due {
@@ -169,7 +187,7 @@ impl Recorder {
         limits: Limits,
     ) -> bool {
         let readings = merge_readings([&self.readings, restored].concat());
-        let mut rebased = Self::new(billed, next_interval, &readings, limits);
+        let mut rebased = Self::new(billed, next_interval, &readings, self.schedule, limits);
         if self.readings.ends_with(&rebased.readings) {
             self.billed = billed;
             self.readings = rebased.readings;
@@ -208,14 +226,14 @@ impl Recorder {
         self.readings[self.readings.len() - 1].interval
     }
 
-    /// Adds the energy up to `reading` to the open interval.
+    /// Adds the energy up to `reading` to the open interval, and returns it.
     pub fn handle_reading(
         &mut self,
         time: FleetTime,
         reading: &BatteryReading,
         charge: MaskedCharge,
         limits: Limits,
-    ) {
+    ) -> Registers {
         let (previous_total, was_estimating) = (
             self.meter.get_meter().get_total(),
             self.meter.get_meter().is_estimating(),
@@ -233,6 +251,7 @@ impl Recorder {
         if is_discontinuous && sample.meter.is_miscounting == [false; 2] {
             self.store_open_reading();
         }
+        increase
     }
 
     /// Marks the reading of `interval`, unless it has no energy.

@@ -1,9 +1,10 @@
 //! Decides whether a retiring site's receipt covers all of its energy.
 
+use super::meter::MAX_READING_GAP_MS;
 use nexbridge_types::inverter::InverterProfile;
-use nexbridge_types::{FleetTime, Member, Power};
+use nexbridge_types::{BatteryReading, FleetTime, Member};
 
-/// Covers the delay of an inverter's energy registers behind its power.
+/// How long the power and the energy registers must both have been idle.
 const REGISTER_DELAY_MS: u64 = 3_000;
 /// What the meter of a usable inverter shows at 0 W, as a share of the rating.
 const MAX_IDLE_SHARE: f64 =
@@ -11,21 +12,29 @@ const MAX_IDLE_SHARE: f64 =
 
 #[derive(Default)]
 pub(super) struct Retirement {
-    /// Since when this process has known that the site is retiring, and has seen no power.
-    idle_since: Option<FleetTime>,
+    /// Since when this process has known that the site is retiring, and has seen neither power nor
+    /// counts. The second value is the sum of the registers at that time, in Wh.
+    idle_since: Option<(FleetTime, f64)>,
 }
 
 impl Retirement {
-    /// `power` is `None` for a battery that does not answer, whose registers may hold unread energy.
-    pub fn update(&mut self, time: FleetTime, member: &Member, power: Option<Power>) {
+    /// `reading` is `None` for a battery that does not answer, whose registers may hold unread energy.
+    pub fn update(&mut self, time: FleetTime, member: &Member, reading: Option<&BatteryReading>) {
         let rating_w = member.compute_peak_nameplate().get_rating().0 as f64;
-        if member.is_retiring
-            && power.is_some_and(|power| (power.0 as f64).abs() <= MAX_IDLE_SHARE * rating_w)
-        {
-            self.idle_since.get_or_insert(time);
-        } else {
+        let max_power_w = MAX_IDLE_SHARE * rating_w;
+        let Some(reading) = reading
+            .filter(|reading| member.is_retiring && (reading.power.0 as f64).abs() <= max_power_w)
+        else {
             self.idle_since = None;
-        }
+            return;
+        };
+        let sum_wh = reading.discharged_energy.0 as f64 + reading.charged_energy.0 as f64;
+        // Late registers count on after the power has stopped, and faster than standby consumption.
+        self.idle_since.take_if(|(start_time, start_sum_wh)| {
+            let elapsed_ms = time.0.saturating_sub(start_time.0) + MAX_READING_GAP_MS;
+            (sum_wh - *start_sum_wh).abs() > max_power_w * elapsed_ms as f64 / 3_600_000.0
+        });
+        self.idle_since.get_or_insert((time, sum_wh));
     }
 
     pub fn is_idle(&self) -> bool {
@@ -34,14 +43,14 @@ impl Retirement {
 
     /// Whether no energy follows an interval that ends at `end_time`.
     pub fn is_complete_at(&self, end_time: FleetTime) -> bool {
-        (self.idle_since).is_some_and(|time| time.0 + REGISTER_DELAY_MS <= end_time.0)
+        (self.idle_since).is_some_and(|(time, _)| time.0 + REGISTER_DELAY_MS <= end_time.0)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use nexbridge_types::{Nameplate, NodeId, SecretKey};
+    use nexbridge_types::{Nameplate, NodeId, Power, SecretKey};
 
     #[test]
     fn offset_and_noise_count_as_idle_but_a_moving_battery_does_not() {
@@ -58,7 +67,10 @@ mod tests {
                 retirement.update(
                     FleetTime(time_s * 1_000),
                     &member,
-                    Some(Power(offset_w + noise_w)),
+                    Some(&BatteryReading {
+                        power: Power(offset_w + noise_w),
+                        ..BatteryReading::default()
+                    }),
                 );
             }
             assert_eq!(

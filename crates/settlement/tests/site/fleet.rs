@@ -6,6 +6,7 @@ use nexbridge_settlement::*;
 use nexbridge_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,9 @@ pub struct Site {
     pub discharged_wh: i64,
     /// The value of `discharged_wh` at the register's last reset.
     pub reset_wh: i64,
+    pub register_delay_s: usize,
+    /// The value of `discharged_wh` in each second, newest first.
+    past_discharged_wh: VecDeque<i64>,
     pub has_zero_registers: bool,
     pub is_battery_silent: bool,
     pub has_fleet_time: bool,
@@ -96,6 +100,8 @@ impl Fleet {
             rate_wh: 50 * number,
             discharged_wh: INITIAL_WH,
             reset_wh: 0,
+            register_delay_s: 0,
+            past_discharged_wh: VecDeque::new(),
             has_zero_registers: false,
             is_battery_silent: false,
             has_fleet_time: true,
@@ -339,10 +345,13 @@ impl Fleet {
         if let Some(site) = self.sites.get_mut(id.0 as usize) {
             let energy_wh = site.rate_wh * i64::from(site.machine.is_some() && !site.is_power_held);
             site.discharged_wh += energy_wh;
+            site.past_discharged_wh.push_front(site.discharged_wh);
+            let delayed_wh = site.past_discharged_wh.get(site.register_delay_s);
+            let counted_wh = delayed_wh.map_or(INITIAL_WH, |wh| *wh);
             let read_register = |wh| Energy(if site.has_zero_registers { 0 } else { wh });
             let reading = BatteryReading {
                 power: Power(energy_wh * 3_600),
-                discharged_energy: read_register(site.discharged_wh - site.reset_wh),
+                discharged_energy: read_register(counted_wh - site.reset_wh),
                 charged_energy: read_register(INITIAL_WH),
                 ..BatteryReading::default()
             };

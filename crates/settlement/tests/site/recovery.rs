@@ -590,3 +590,109 @@ fn other_continuation_does_not_hide_one_that_spans_a_rebuild() {
         );
     }
 }
+
+#[test]
+fn energy_that_no_failing_disk_has_recorded_is_marked() {
+    for has_undated_sample in [false, true] {
+        let mut fleet = Fleet::start();
+        fleet.run_until(19.0);
+        (fleet.sites.iter_mut()).for_each(|site| site.is_store_stuck = true);
+        fleet.run_until(51.5);
+        for site in &mut fleet.sites {
+            (site.machine, site.is_store_stuck) = (None, false);
+        }
+        fleet.sites[1].has_fleet_time = !has_undated_sample;
+        (0..SITE_COUNT).for_each(|index| fleet.start_site(index));
+        if has_undated_sample {
+            fleet.run_until(63.0);
+            fleet.sites[1].has_fleet_time = true;
+            fleet.start_site(1);
+        }
+        fleet.settle_all_energy();
+        fleet.assert_billed_once(1);
+        assert!(fleet.sites[1].list_billed_wh()[1] > 4_000);
+        let actual = list_estimated_intervals(&fleet);
+        assert_eq!(actual, [1], "has_undated_sample = {has_undated_sample}");
+    }
+}
+
+#[test]
+fn restart_across_an_interval_end_marks_no_estimate() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(24.5);
+    fleet.sites[1].machine = None;
+    fleet.run_until(51.5);
+    fleet.start_site(1);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    assert_eq!(list_estimated_intervals(&fleet), []);
+}
+
+/// At 51.5 s, site 1 starts with a copy of its disk from 19 s. A neighbor follows at `return_s`.
+fn run_with_copied_disk(return_s: f64) -> Fleet {
+    let mut fleet = Fleet::start();
+    fleet.run_until(19.0);
+    let (pool, old_store) = (fleet.pool.take(), fleet.sites[1].store.clone());
+    fleet.run_until(51.5);
+    (0..SITE_COUNT).for_each(|index| fleet.sites[index].machine = None);
+    fleet.sites[1].store = old_store;
+    fleet.start_site(1);
+    fleet.resume_gateway(pool);
+    fleet.run_until(return_s);
+    fleet.start_site(0);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    fleet
+}
+
+#[test]
+fn site_with_a_copied_disk_waits_for_a_neighbor_with_its_replicas() {
+    let fleet = run_with_copied_disk(66.0);
+    assert_eq!(fleet.sites[1].list_billed_wh()[1..5], [1_000; 4]);
+    assert_eq!(list_estimated_intervals(&fleet), []);
+}
+
+#[test]
+fn energy_that_a_copied_disk_lacks_is_marked() {
+    assert_eq!(list_estimated_intervals(&run_with_copied_disk(90.0)), [1]);
+}
+
+#[test]
+fn emptied_site_states_its_continuation_after_a_restart() {
+    for has_links in [true, false] {
+        let mut fleet = Fleet::start_with_periods(100);
+        fleet.run_until(19.0);
+        for peer in [0, 2, 3] {
+            fleet.set_link_state([1, peer], has_links);
+        }
+        fleet.run_until(39.0);
+        fleet.wipe_site(1);
+        fleet.run_until(39.9);
+        let receipt = &fleet.sites[1].get_last_entry().receipt.value;
+        assert_eq!(receipt.links.is_empty(), !has_links);
+        let first_interval = receipt.intervals.end;
+        fleet.start_site(1);
+        fleet.run_until(77.0);
+        let start = fleet.sites[1].list_statements().pop().unwrap().chain_start;
+        let actual = start.map(|start| start.first_interval);
+        assert_eq!(actual, Some(first_interval), "has_links = {has_links}");
+    }
+}
+
+#[test]
+fn retiring_site_is_final_only_after_its_late_registers_have_counted() {
+    for register_delay_s in [12, 20] {
+        let mut fleet = Fleet::start();
+        fleet.sites[1].register_delay_s = register_delay_s;
+        fleet.run_until(55.0);
+        fleet.revise_manifest(|manifest| manifest.members[1].is_retiring = true);
+        fleet.sites[1].rate_wh = 0;
+        let mut time_s = 55.0;
+        while !fleet.sites[1].get_last_entry().receipt.value.is_final {
+            time_s += 1.0;
+            assert!(time_s < 100.0, "site 1 has no final receipt");
+            fleet.run_until(time_s);
+        }
+        fleet.assert_billed_once(1);
+    }
+}

@@ -46,7 +46,7 @@ impl Limits {
     }
 
     /// How far a register that works may be from the integral of the power readings.
-    pub(super) fn get_tolerance_wh(self) -> i64 {
+    pub fn get_tolerance_wh(self) -> i64 {
         self.rating_w * TOLERANCE_S / 3_600 + self.step_wh
     }
 

@@ -1,0 +1,13 @@
+# A retirement made a bill final before late registers had counted
+
+**Found by** a model tester that checked its record of requests, with `retire_loses_late_register_energy.py`. 0.2.0 has the bug too.
+
+**Symptom.** With registers that were 12 s late, a retired site was billed 11,033 Wh for 10,126, and the close was final.
+
+**Cause.** A receipt became final 3 s after the power was idle, whatever the registers did.
+
+**Fix.** Those 3 s start again whenever the registers count faster than standby consumption.
+
+**Test.** `retiring_site_is_final_only_after_its_late_registers_have_counted` failed without the fix. The script passes: it billed 8,940 Wh for 8,932 at a delay of 12 s, and 8,510 for 8,597 at 20 s, both marked as estimates.
+
+**Cost and limits.** Such a site can need more intervals to retire. Registers that stay constant for 3 s and count later, as with a long refresh period, are not awaited.
