@@ -23,3 +23,5 @@ A reversed meter without `--meter-sign` is now also exchanged while the directio
 `reversed_meter_is_marked_until_it_is_exchanged`, `energy_before_a_reset_in_an_outage_is_marked`, `rollover_that_only_the_level_shows_is_marked`.
 
 **Cost.** An exact meter without a serial number gets a mark for an outage in which its level is late or the battery has moved both ways.
+
+**Checked.** Each test of a mark fails without that mark, and `reversed_meter_without_the_sign_option_*` without the comparison of trends. The mark of the reading that exchanges the registers had no test, and now has `exchange_that_corrects_earlier_counts_is_marked`.

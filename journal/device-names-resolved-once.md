@@ -11,3 +11,5 @@
 **Test.** `host_is_resolved_again_after_a_failed_connection`. It uses a numeric host, so no name server was involved.
 
 **Cost.** One short thread per failed connection.
+
+**Checked.** The test fails without the fix.

@@ -11,3 +11,5 @@
 **Test.** `battery_under_local_control_has_not_stayed_idle`.
 
 **Cost.** Drain before you switch to local control.
+
+**Checked.** The test fails without the fix.

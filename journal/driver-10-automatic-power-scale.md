@@ -15,3 +15,6 @@ grows under power. A larger range cannot be exceeded safely, so the device file 
 
 **Cost and limits.** A fixed register that narrow wraps briefly every 10 minutes. An automatic one whose range at 0 W is
 above 10% of the rating needs the key, and so does commissioning beyond the range. The warning names it.
+
+**Tried and undone.** A trial of every range passes `known_issue_automatic_scale_factor_with_a_wide_first_range`, and fails `narrow_register_limits_the_enrolled_rating`.
+The two registers read alike below their range, and the trial wraps the fixed one by twice its range, which is 60% of the rating in that test.

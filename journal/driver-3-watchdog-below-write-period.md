@@ -18,3 +18,5 @@ let the timer expire.
 trace, the other sites were at their ratings while a fast one ended its balancing at 500 kW/s. The slow site alone took that
 over, by one write every 1.2 s, so the fleet was up to 8% short for a second. A fix needs a lane that tells the fast
 sites how quickly the sites with headroom can follow.
+
+That lane was not built. It would change the slew budget of every balancing fleet, and the site itself cannot write faster than its device answers.

@@ -14,3 +14,5 @@ Treating every unconfirmed exchange as a trial after a restart failed: faulty re
 **Test.** `late_registers_are_billed_exactly_across_restarts`, now 2,500 seeds. None of 10,000 fails.
 
 **Cost.** None in bytes: a flag of the sample became an enum. Only unreleased formats change.
+
+**Checked.** `late_registers_are_billed_exactly_across_restarts` fails without the trial of an exchange.

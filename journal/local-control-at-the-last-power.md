@@ -11,3 +11,5 @@
 **Test.** `local_control_at_the_last_power_is_offered_without_energy_registers`, `local_control_is_reported_only_without_another_fault`.
 
 **Cost.** An owner's own device file needs the key. Without it, the readings equal those of a trip.
+
+**Checked.** Both tests fail without the fix.

@@ -6,3 +6,4 @@
 - **Fix.** A battery that does not operate or ignores its setpoint reports no watchdog, until it follows again.
 - **Test.** `battery_that_was_last_seen_under_local_control_has_no_watchdog`
 - **Cost.** A device file does not say which of its faults is local control, so a tripped battery that then falls silent counts as uncontrolled too.
+- **Checked.** The test fails without the fix.

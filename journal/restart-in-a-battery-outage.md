@@ -11,3 +11,5 @@
 **Test.** `restart_in_a_long_battery_outage_does_not_stop_saving`.
 
 **Cost.** None known. A site that restarts before it has filed that interval still waits for up to an hour.
+
+**Checked.** The test fails without the fix.

@@ -11,3 +11,5 @@
 **Test.** `sustainable_power_follows_only_a_lower_reported_capacity`.
 
 **Cost.** A device that reports too low a capacity lowers the figure. Its owner gets a warning.
+
+**Checked.** The test fails without the fix.

@@ -15,3 +15,5 @@ twice 15 s at the rating, plus their accuracy. The largest unmarked error of two
 **Open.** Within the accuracy of the power nothing can be decided. A register that is 8% fast gives the readings of an exact one whose power and capacity are 8% low
 (`register_whose_rate_is_within_*`). One that stops at 2% of the rating gives those of an idle battery with an offset and self-discharge (`stall_within_the_offset_of_the_power_is_billed`).
 Commissioning accepts both of the latter devices, so a mark would stay on every interval of a correct bill.
+
+**Checked.** `random_faults_mark_every_interval_with_a_large_error` fails without the fix.
