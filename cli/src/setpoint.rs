@@ -9,8 +9,10 @@ use nexbridge_node::read_clock;
 use nexbridge_types::{FleetParameters, GatewaySet, Instant, NodeId, Power};
 use nexbridged::gateway::{OperatorArguments, parse_hold};
 use std::io::{BufRead, BufReader, Read, Write};
+use std::os::fd::AsFd;
 use std::process::ExitCode;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
@@ -49,7 +51,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let (operator, parameters) = arguments.operator.create_operator()?;
     let operator = operator.with_source(&describe_source("setpoint"));
     // A command's order counts from before the wait, so that a stop or a newer command during it wins.
-    let (given_at, commands) = (read_clock(), power.is_none().then(start_reading_commands));
+    let (given_at, commands) = (
+        read_clock(),
+        power
+            .is_none()
+            .then(|| start_reading_commands(std::io::stdin())),
+    );
     select_gateways(&operator, &arguments.gateways, &parameters)?;
     let is_delivered = match power {
         Some(power) if once => {
@@ -109,9 +116,11 @@ fn select_gateways(
     Ok(())
 }
 
-/// Each power comes with the time at which its line was written.
-fn read_commands(commands: &SyncSender<Result<(Power, Instant)>>) -> Result<()> {
-    let mut input = BufReader::new(TimedInput::new(std::io::stdin(), read_clock));
+/// A power, and the time at which its line was written.
+type InputCommand = Result<(Power, Instant)>;
+
+fn read_commands(input: impl AsFd, store_command: impl Fn(InputCommand)) -> Result<()> {
+    let mut input = BufReader::new(TimedInput::new(input, read_clock));
     for line_number in 1u64.. {
         let describe_line = || format!("standard input, line {line_number}");
         let mut line = String::new();
@@ -130,31 +139,42 @@ fn read_commands(commands: &SyncSender<Result<(Power, Instant)>>) -> Result<()> 
             break;
         } else if !text.is_empty() {
             let power = parse_power(text).with_context(describe_line)?;
-            commands.send(Ok((power, input.get_ref().written_at)))?;
+            store_command(Ok((power, input.get_ref().written_at)));
         }
     }
     Ok(())
 }
 
-fn start_reading_commands() -> Receiver<Result<(Power, Instant)>> {
-    let (command_sender, commands) = sync_channel(QUEUE_LENGTH);
+/// Yields the newest unread command each time. The reader never waits for the iterator, because a line that
+/// it reads late would be dated too early.
+fn start_reading_commands(input: impl AsFd + Send + 'static) -> impl Iterator<Item = InputCommand> {
+    let (notification_sender, notifications) = sync_channel(1);
+    let newest = Arc::new(Mutex::new(None));
+    let stored = newest.clone();
     thread::spawn(move || {
-        drop(read_commands(&command_sender).map_err(|error| command_sender.send(Err(error))))
+        let store_command = |command| {
+            *stored.lock().expect("no holder of the lock panics") = Some(command);
+            _ = notification_sender.try_send(());
+        };
+        if let Err(error) = read_commands(input, store_command) {
+            store_command(Err(error));
+        }
     });
-    commands
+    (notifications.into_iter())
+        .filter_map(move |()| newest.lock().expect("no holder of the lock panics").take())
 }
 
 /// Returns when the input has ended and the last hold is over, or at an invalid line.
 fn follow_standard_input(
     operator: &OperatorClient,
     hold: Duration,
-    commands: Receiver<Result<(Power, Instant)>>,
+    commands: impl Iterator<Item = InputCommand>,
 ) -> Result<bool> {
     let (report_sender, reports) = sync_channel(QUEUE_LENGTH);
     let printer_operator = operator.clone();
     let printer = thread::spawn(move || print_reports(&printer_operator, reports));
-    for command in &commands {
-        let (power, written_at) = commands.try_iter().last().unwrap_or(command)?;
+    for command in commands {
+        let (power, written_at) = command?;
         // The newest value of a stream takes effect as soon as a gateway is back.
         let hold = operator.start_persistent_hold(power, hold, written_at);
         hold_power(operator, power, hold, report_sender.clone());
@@ -252,4 +272,21 @@ fn print_reports(operator: &OperatorClient, reports: Receiver<(Power, Report)>) 
         }
     }
     is_delivered
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn input_is_read_while_nothing_takes_its_commands() {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        let commands = start_reading_commands(reader);
+        let (result_sender, results) = sync_channel(1);
+        // The text exceeds the pipe's capacity.
+        let text = "4MW\n".repeat(1 << 19) + "-2MW\n";
+        thread::spawn(move || result_sender.send(writer.write_all(text.as_bytes()).is_ok()));
+        assert_eq!(results.recv_timeout(Duration::from_secs(60)), Ok(true));
+        assert_eq!(commands.last().unwrap().unwrap().0, Power(-2_000_000));
+    }
 }
