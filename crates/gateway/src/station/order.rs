@@ -11,6 +11,8 @@ use std::time::Duration;
 pub(super) const MAX_FRAME_DELAY: Duration = Duration::from_secs(1);
 /// The clocks of a master and the station drift apart by less than 1 part in this.
 const DRIFT_DIVISOR: i64 = 5_000;
+/// Some masters truncate their tags to this.
+const COARSE_RESOLUTION_MS: i64 = 1_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct TimeTag {
@@ -27,22 +29,42 @@ pub(super) struct TimeTag {
 pub(super) struct DelayEstimator {
     /// The tag and the arrival of the frame with the least delay.
     reference: Option<(i64, Instant)>,
+    /// Whether a tag has had a fraction of a second.
+    has_fine_tags: bool,
+    /// The arrival of the first of the newest frames whose delay is too long for the connection.
+    queued_since: Option<Instant>,
 }
 
 impl DelayEstimator {
-    /// Returns the excess delay of a frame with the tag `time_ms` that arrives `now`. One above `max_delay` shows
-    /// that the master's clock has stepped back.
+    /// Returns the excess delay of a frame with the tag `time_ms` that arrives `now`. One above `max_delay` is that
+    /// of the master's queue, until a later frame shows that the master's clock has stepped back instead.
     pub fn measure_delay(&mut self, now: Instant, time_ms: i64, max_delay: Duration) -> Duration {
+        self.has_fine_tags |= time_ms % COARSE_RESOLUTION_MS != 0;
         let delay = self.reference.and_then(|(reference_ms, received_at)| {
             let elapsed_ms = (now - received_at).as_millis() as i64;
             let delay_ms = reference_ms + elapsed_ms - elapsed_ms / DRIFT_DIVISOR - time_ms;
-            Some(Duration::from_millis(delay_ms.try_into().ok()?))
-                .filter(|delay| *delay <= max_delay)
+            let window_ms = CONCURRENCY_WINDOW_MS as i64;
+            if !self.has_fine_tags && (0..COARSE_RESOLUTION_MS + window_ms).contains(&delay_ms) {
+                return Some(Duration::ZERO);
+            }
+            let delay = Duration::from_millis(delay_ms.try_into().ok()?);
+            let has_stepped =
+                time_ms < reference_ms || self.queued_since.is_some_and(|time| now - time > delay);
+            (delay <= max_delay || !has_stepped).then_some(delay)
         });
         if delay.is_none() {
             self.reference = Some((time_ms, now));
         }
+        let is_queued = delay.is_some_and(|delay| delay > max_delay);
+        self.queued_since = is_queued.then(|| self.queued_since.unwrap_or(now));
         delay.unwrap_or_default()
+    }
+
+    /// Takes the time of a clock synchronization, with which a master announces a step of its clock.
+    pub fn record_synchronization(&mut self, now: Instant, time_ms: i64, max_delay: Duration) {
+        if self.measure_delay(now, time_ms, max_delay) > max_delay {
+            (self.reference, self.queued_since) = (Some((time_ms, now)), None);
+        }
     }
 }
 
@@ -117,6 +139,8 @@ impl Arrival {
         // connections. The tags decide if both clocks give the same order.
         if let (Some(tag), Some(other)) = (self.tag, executed.tag)
             && (tag.time_ms < other.time_ms) == (tag.given_at < other.given_at)
+            && (tag.time_ms % COARSE_RESOLUTION_MS != 0
+                || !(1..COARSE_RESOLUTION_MS).contains(&(other.time_ms - tag.time_ms)))
         {
             return tag.time_ms < other.time_ms;
         }
@@ -250,6 +274,14 @@ mod tests {
                         Some(given_at_ms + 300),
                     )
                 };
+                if step_ms != 0 {
+                    let max_delay = Duration::from_millis(200);
+                    estimator.record_synchronization(
+                        Instant(9_000_000),
+                        time_ms - 1_000,
+                        max_delay,
+                    );
+                }
                 let max_delay = arrival.received_at - arrival.acknowledged_until.unwrap();
                 arrival.tag.as_mut().unwrap().excess_delay =
                     estimator.measure_delay(arrival.received_at, time_ms, max_delay);
@@ -284,6 +316,15 @@ mod tests {
         ] {
             let arrival = build_arrival(port, tag_ms, unacknowledged_ms);
             assert_eq!(arrival.is_older_than(&executed), is_older, "{arrival:?}");
+        }
+    }
+
+    #[test]
+    fn tag_with_whole_seconds_is_not_older_than_one_of_the_same_second() {
+        let executed = build_arrival(1, Some((9_500, 9_500)), None);
+        for (tag_ms, is_older) in [(9_000, false), (8_000, true)] {
+            let arrival = build_arrival(2, Some((tag_ms, tag_ms as u64)), None);
+            assert_eq!(arrival.is_older_than(&executed), is_older, "{tag_ms}");
         }
     }
 

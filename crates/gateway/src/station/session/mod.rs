@@ -221,7 +221,7 @@ impl<'a> Session<'a> {
             ),
             C_CS_NA_1 => match decode_time(elements) {
                 Some(time_ms) => {
-                    (self.delay_estimator).measure_delay(now, time_ms, self.max_delay);
+                    (self.delay_estimator).record_synchronization(now, time_ms, self.max_delay);
                     (self.master_clock).apply_synchronization(
                         now,
                         wall_time_ms,
@@ -278,6 +278,9 @@ impl<'a> Session<'a> {
                     || (-max_age_ms - self.master_clock.max_lead_ms..=max_age_ms).contains(&age_ms),
                 "the command is {age_ms} ms old, but --max-command-age is {max_age:?}"
             );
+            if is_selection(address, elements) {
+                (self.delay_estimator).measure_delay(now, time_ms, self.max_delay);
+            }
         }
         if is_selection(address, elements) {
             let expires_at = now + SELECTION_TIMEOUT;

@@ -256,3 +256,58 @@ fn master_that_reads_late_and_confirms_its_clock_sends_current_setpoints() {
         0
     );
 }
+
+/// Returns the excess delay of each execution among `frames`: an arrival, a tag, and a qualifier. The N(R) is current.
+fn measure_delays_ms(frames: &[(u64, i64, u8)], max_delay: Duration) -> Vec<u128> {
+    let options = build_options(false);
+    let mut session = Session::new(&options);
+    session.max_delay = max_delay;
+    let delays = frames
+        .iter()
+        .filter_map(|&(arrival_ms, tag_ms, qualifier)| {
+            let (now, wall_time_ms) =
+                (Instant(arrival_ms * 1000), WALL_TIME_MS + arrival_ms as i64);
+            let [low, high] = (tag_ms as u16).to_le_bytes();
+            let elements = [
+                &1f32.to_le_bytes()[..],
+                &[qualifier],
+                &[low, high, 0, 8, 15, 1, 27],
+            ];
+            let request =
+                build_request(type_id::C_SE_TC_1, cause::ACTIVATION, 1, &elements.concat());
+            let Action::Execute(_, request) =
+                session.handle_request(now, wall_time_ms, request, &[])
+            else {
+                return None;
+            };
+            let tag = session.find_time_tag(now, wall_time_ms, &request).unwrap();
+            Some(tag.excess_delay.as_millis())
+        });
+    delays.collect()
+}
+
+#[test]
+fn tag_of_a_selection_shows_the_delay_of_its_execution() {
+    let frames = [(0, 0, SELECT_FLAG), (1_600, 700, 0)];
+    assert_eq!(measure_delays_ms(&frames, Duration::MAX), [900]);
+}
+
+/// The last tag is from after the first late arrival, so no queue explains it: the clock has stepped back.
+#[test]
+fn setpoints_that_wait_in_the_queue_of_their_master_count_from_their_tags() {
+    let frames = [
+        (0, 0, 0),
+        (4_000, 1_000, 0),
+        (4_001, 2_001, 0),
+        (8_000, 5_000, 0),
+        (9_000, 6_000, 0),
+    ];
+    let delays_ms = measure_delays_ms(&frames, Duration::from_millis(500));
+    assert_eq!(delays_ms, [0, 3_000, 2_000, 0, 0]);
+}
+
+#[test]
+fn tags_with_whole_seconds_show_only_a_delay_beyond_their_resolution() {
+    let frames = [(10, 0, 0), (1_990, 1_000, 0), (4_010, 2_000, 0)];
+    assert_eq!(measure_delays_ms(&frames, Duration::MAX), [0, 0, 2_000]);
+}
