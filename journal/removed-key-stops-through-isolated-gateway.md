@@ -25,6 +25,6 @@ A model tester of this fix found three faults in it:
 |---|---|---|
 | An order that was voided later had already deleted a valid stop | Only a witnessed order, or one whose key is gone, deletes its predecessors | `voided_order_of_a_removed_key_erases_no_valid_stop` |
 | A returning gateway witnessed a stop before it had fetched the removal | It does not while a neighbor announces a later revision | `gateway_that_is_catching_up_witnesses_nothing` |
-| With half of the sites down, a delivered release ended with an earlier, unpublished removal | A release that all gateways have is witnessed. With a gateway down too, the stop still wins | `release_of_all_gateways_outlasts_an_unpublished_removal_without_most_sites` |
+| With half of the sites down, a delivered release ended with an earlier, unpublished removal | A release that all gateways have is witnessed. With a gateway down too, it needs [the publication's record](delivered-release-ends-with-late-publication.md) | `release_of_all_gateways_outlasts_an_unpublished_removal_without_most_sites` |
 
 The cut-off gateway's refusals [end no hold](removed-key-ends-valid-hold.md).

@@ -49,11 +49,13 @@ struct State {
     /// The newest register of each neighbor with which a session has begun. It is not verified.
     peers: BTreeMap<NodeId, Vec<Entry>>,
     key_history: KeyHistory,
-    /// The stops that the removal of a key has voided in this run. A later revision may correct its time.
-    voided_stops: Vec<Entry>,
+    /// The orders that the removal of a key has voided in this run. A later revision may correct its time.
+    voided_orders: Vec<Entry>,
     /// The newest order that this gateway has accepted, until it has signed its claim. The time is that of
     /// [`Claim::ReleasedAt`].
     accepted_order: Option<(Signed<StopOrder>, Option<FleetTime>)>,
+    /// Whether `accepted_order` is from [`StopHandle::merge_undated_release`].
+    is_accepted_order_undated: bool,
     /// Whether an input has changed since the service last published the register.
     is_review_due: bool,
     file: DurableFile,
@@ -80,11 +82,12 @@ impl State {
         let is_new = !was_held && is_held(self);
         if is_new || order.value.state.is_stopped {
             self.accepted_order = Some((order.clone(), None));
+            self.is_accepted_order_undated = false;
         }
         if !order.value.state.is_stopped {
-            (self.register.undated_stop, self.register.unconfirmed_stop) = (None, None);
+            (self.register.undated_stop, self.register.newest_stop) = (None, None);
         } else if is_new {
-            self.register.unconfirmed_stop = Some((order.clone(), order.value.issued_at));
+            self.register.newest_stop = Some((order.clone(), order.value.issued_at));
         }
         is_new
     }
@@ -102,6 +105,7 @@ impl State {
             }
             Some(time) => (order.value.issued_at.0 > time.0 + MAX_STOP_AGE_MS)
                 .then_some(Claim::ReleasedAt(Reverse(accepted_at))),
+            None if self.is_accepted_order_undated => Some(Claim::ReleasedAt(Reverse(accepted_at))),
             None => return false,
         };
         let mut entry = Entry::from(order.clone());
@@ -122,17 +126,16 @@ impl State {
 
     /// Must follow a change of the keys.
     fn merge_peer_registers(&mut self) {
-        let voided = self.register.entries.iter().filter(|entry| {
-            entry.order.value.state.is_stopped
-                && entry.is_revoked(&self.parameters, &self.key_history)
-        });
-        self.voided_stops.splice(..0, voided.cloned());
+        let voided = (self.register.entries.iter())
+            .filter(|entry| entry.is_revoked(&self.parameters, &self.key_history));
+        self.voided_orders.splice(..0, voided.cloned());
         let current_keys = &self.parameters.operator_keys;
         // Adding a key again revives none of its orders.
-        self.voided_stops
-            .retain(|stop| !current_keys.contains(&stop.order.value.operator_key));
-        self.voided_stops.truncate(MAX_ORDER_COUNT);
-        let entries = self.peers.values().flatten().chain(&self.voided_stops);
+        self.voided_orders
+            .retain(|entry| !current_keys.contains(&entry.order.value.operator_key));
+        (self.voided_orders).sort_by_key(|entry| !entry.order.value.state.is_stopped);
+        self.voided_orders.truncate(MAX_ORDER_COUNT);
+        let entries = self.peers.values().flatten().chain(&self.voided_orders);
         self.merge_entries(&Vec::from_iter(entries.cloned()));
     }
 }
@@ -151,8 +154,9 @@ impl StopHandle {
             written_order: (register.summarize_orders(), 0),
             register,
             key_history: KeyHistory::default(),
-            voided_stops: Vec::new(),
+            voided_orders: Vec::new(),
             accepted_order: None,
+            is_accepted_order_undated: false,
             parameters,
             peers: BTreeMap::new(),
             is_review_due: true,
@@ -183,7 +187,16 @@ impl StopHandle {
         }
     }
 
-    /// Keeps older releases from ending the stop that this gateway has accepted. Must follow
+    /// Adds a release that this gateway has accepted with neither the fleet time nor a gateway majority. It has the
+    /// date of its stop, and ends none with an earlier date, which may have been given after it.
+    pub fn merge_undated_release(&self, release: Signed<StopOrder>) {
+        let mut state = self.lock_state();
+        if state.submit_order(&release) {
+            state.is_accepted_order_undated = true;
+        }
+    }
+
+    /// Keeps older releases from ending the newest stop that this gateway has held. Must follow
     /// each accepted order at once, and then be repeated. Returns whether the services
     /// must be polled.
     pub(crate) fn date_stop(
@@ -194,11 +207,7 @@ impl StopHandle {
     ) -> bool {
         let mut state = self.lock_state();
         let has_new_claims = state.endorse_accepted_order(established_time, secret);
-        let State {
-            register,
-            parameters,
-            ..
-        } = &mut *state;
+        let register = &mut state.register;
         if let Some((_, reading)) = &mut register.undated_stop {
             reading.get_or_insert_with(&mut read_clocks);
         }
@@ -206,19 +215,21 @@ impl StopHandle {
             return has_new_claims;
         };
         let Some((stop, reading)) = register.undated_stop.take() else {
-            let was_pending = register.unconfirmed_stop.is_some();
-            if let Some((stop, time)) = register.take_lost_stop(time, parameters) {
+            let get_time = |register: &Register| register.newest_stop.as_ref().map(|stop| stop.1);
+            let previous_time = get_time(register);
+            if let Some((stop, time)) = register.take_lost_stop(time) {
                 state.correct_date(stop, time, secret);
             }
-            let has_changed = was_pending && state.register.unconfirmed_stop.is_none();
+            let was_taken = get_time(&state.register) != previous_time;
+            let has_changed = state.register.update_newest_stop(time) || was_taken;
             state.is_review_due |= has_changed;
             return has_changed || has_new_claims;
         };
         state.is_review_due = true;
         if let Some(age_ms) = reading.and_then(|reading| read_clocks().measure_ms_since(&reading)) {
             let accepted_at = FleetTime(time.0.saturating_sub(age_ms));
-            if let Some((unconfirmed, time)) = &mut state.register.unconfirmed_stop
-                && *unconfirmed == stop
+            if let Some((newest, time)) = &mut state.register.newest_stop
+                && *newest == stop
             {
                 *time = accepted_at;
             }

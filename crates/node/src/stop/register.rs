@@ -15,9 +15,9 @@ pub struct Register {
     pub entries: Vec<Entry>,
     /// The newest stop that this gateway has accepted without the fleet time, and when. It is not sent.
     pub undated_stop: Option<(Signed<StopOrder>, Option<ClockReading>)>,
-    /// The newest stop that this gateway has accepted, and at which fleet time, until a gateway majority has it.
-    /// It is not sent.
-    pub unconfirmed_stop: Option<(Signed<StopOrder>, FleetTime)>,
+    /// The newest stop that this gateway has accepted or held, and at which fleet time it was given, until it is
+    /// released. It is not sent.
+    pub newest_stop: Option<(Signed<StopOrder>, FleetTime)>,
 }
 
 impl Register {
@@ -39,19 +39,38 @@ impl Register {
         Some(summary)
     }
 
-    /// Returns `unconfirmed_stop` with a date that outlasts its successors, if all of them are releases that
+    /// Replaces `newest_stop` with a later stop in force whose date is not after `time`, so that it survives the
+    /// loss of the gateway that has accepted it. Returns whether there is one.
+    pub fn update_newest_stop(&mut self, time: FleetTime) -> bool {
+        let is_later = |order: &StopOrder| {
+            (self.newest_stop.as_ref()).is_none_or(|(stop, _)| order.state > stop.value.state)
+        };
+        let stop = (self.iterate_effective_entries())
+            .map(|entry| (entry.get_dated_order(), &entry.order))
+            .filter(|(order, _)| {
+                order.state.is_stopped && order.issued_at <= time && is_later(order)
+            })
+            .max_by_key(|(order, _)| order.state)
+            .map(|(order, signed)| (signed.clone(), order.issued_at));
+        let has_stop = stop.is_some();
+        self.newest_stop = stop.or(self.newest_stop.take());
+        has_stop
+    }
+
+    /// Returns `newest_stop` with a date that outlasts its successors, if those in force are releases that
     /// follow it only by the date of another stop from a fast clock. Without a gateway's claim of when a release
     /// was given, only a date after `time` shows that.
-    pub fn take_lost_stop(
-        &mut self,
-        time: FleetTime,
-        parameters: &FleetParameters,
-    ) -> Option<(Entry, FleetTime)> {
-        let (stop, accepted_at) = self.unconfirmed_stop.as_ref()?;
+    pub fn take_lost_stop(&mut self, time: FleetTime) -> Option<(Entry, FleetTime)> {
+        let (stop, accepted_at) = self.newest_stop.as_ref()?;
         let held = (self.entries.iter()).find(|entry| entry.order.value == stop.value);
         let entry = held.cloned().unwrap_or_else(|| stop.clone().into());
-        let successors = Vec::from_iter(self.find_successors(&entry));
-        if held.is_some() && successors.is_empty() && !entry.has_gateway_majority(parameters) {
+        let successors = Vec::from_iter(
+            (self.iterate_effective_entries()).filter(|other| other.supersedes(&entry)),
+        );
+        // The release of a successor may be older than the stop, and still on its way.
+        if (held.is_some() && successors.is_empty())
+            || (successors.iter()).any(|successor| successor.order.value.state.is_stopped)
+        {
             return None;
         }
         let is_after = |order: &StopOrder, time: FleetTime| {
@@ -60,8 +79,7 @@ impl Register {
         let is_lost = successors.iter().all(|successor| {
             let order = &successor.order.value;
             // The release of this very stop may have its date.
-            !order.state.is_stopped
-                && is_after(order, entry.get_dated_order().issued_at)
+            is_after(order, entry.get_dated_order().issued_at)
                 && (successor.find_release_time())
                     .map_or(is_after(order, time), |time| time <= *accepted_at)
         });
@@ -69,7 +87,7 @@ impl Register {
             .iter()
             .map(|successor| successor.order.value.issued_at);
         let latest = dates.max().filter(|_| is_lost);
-        self.unconfirmed_stop = None;
+        self.newest_stop = None;
         Some((entry, FleetTime(latest?.0.saturating_add(1))))
     }
 

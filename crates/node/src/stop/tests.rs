@@ -842,3 +842,113 @@ fn release_under_a_provisional_time_ends_the_copy_of_its_stop_at_an_isolated_gat
     }
     mesh.assert_stopped(false);
 }
+
+/// Lets the gateways of `indexes` date their stops at `time_ms`, before and after each exchange.
+fn date_stops(mesh: &mut Mesh, indexes: &[usize], time_ms: u64) {
+    for _ in 0..2 {
+        for &index in indexes.iter().filter(|index| **index != SITE) {
+            let (handle, secret) = (&mesh.0[index].service.handle, build_gateway_secret(index));
+            handle.date_stop(Some(FleetTime(time_ms)), &secret, || build_reading(0));
+        }
+        mesh.exchange_messages(indexes);
+    }
+}
+
+/// Gateway 2 is cut off, and releases a stop that is dated at 600 s. The others deliver a stop at 20 s.
+#[test]
+fn delivered_stop_outlasts_exactly_the_older_releases_that_are_dated_ahead() {
+    let majority = [0, 1, SITE];
+    for (released_at_ms, is_stopped) in [(15_000, true), (25_000, false)] {
+        // The first stop reaches the majority before the second, after it, or only with its release.
+        for first_stop_time_ms in [Some(10_000), Some(22_000), None] {
+            for returning in [&ALL[..], &[1, 2, SITE]] {
+                let mut mesh = Mesh::start(&[FIRST]);
+                mesh.expire_rounds(&[2]);
+                let first_stop = sign_order(&FIRST, true, 600, 600_000);
+                mesh.submit_order(&[2], first_stop.clone());
+                let send_first_stop = |mesh: &mut Mesh, time_ms| {
+                    if first_stop_time_ms == Some(time_ms) {
+                        let payload = vec![Entry::from(first_stop.clone())];
+                        let payload = postcard::to_stdvec(&payload).unwrap();
+                        let peer = get_id(2);
+                        mesh.0[SITE].handle_event(ServiceEvent::Message { peer, payload });
+                        mesh.exchange_messages(&majority);
+                        date_stops(mesh, &majority, time_ms);
+                    }
+                };
+                send_first_stop(&mut mesh, 10_000);
+                mesh.0[2].submit_order(sign_order(&FIRST, false, 602, 600_000));
+                date_stops(&mut mesh, &[2], released_at_ms);
+                let sequence = if first_stop_time_ms == Some(10_000) {
+                    601
+                } else {
+                    20
+                };
+                mesh.submit_order(&majority, sign_order(&FIRST, true, sequence, 20_000));
+                date_stops(&mut mesh, &majority, 20_000);
+                send_first_stop(&mut mesh, 22_000);
+                mesh.connect_hosts(returning);
+                date_stops(&mut mesh, returning, 30_000);
+                assert_eq!(
+                    mesh.0[SITE].is_stopped, is_stopped,
+                    "{first_stop_time_ms:?}, {returning:?}"
+                );
+                mesh.0[1].submit_order(sign_order(&FIRST, false, 603, 600_001));
+                date_stops(&mut mesh, &[1], 40_000);
+                mesh.connect_hosts(&ALL);
+                date_stops(&mut mesh, &ALL, 50_000);
+                mesh.assert_stopped(false);
+            }
+        }
+    }
+}
+
+/// The links return after the release's date, so only the claim of gateway 2 shows that it may be the older order.
+#[test]
+fn release_without_the_fleet_time_and_a_majority_ends_no_stop_with_another_date() {
+    for (stop_time_ms, is_stopped) in [(20_000, true), (600_000, false)] {
+        let (mut mesh, majority) = (Mesh::start(&[FIRST]), [0, 1, SITE]);
+        let handle = mesh.0[2].service.handle.clone();
+        handle.merge_undated_release(sign_order(&FIRST, false, 602, 600_000));
+        handle.date_stop(None, &build_gateway_secret(2), || build_reading(0));
+        mesh.exchange_messages(&[2]);
+        mesh.submit_order(&majority, sign_order(&FIRST, true, 20, stop_time_ms));
+        date_stops(&mut mesh, &majority, stop_time_ms);
+        mesh.connect_hosts(&ALL);
+        date_stops(&mut mesh, &ALL, 700_000);
+        mesh.assert_stopped(is_stopped);
+    }
+}
+
+/// A known issue: the removal is signed before the stop, and is posted after it without a record of its publication.
+#[test]
+#[should_panic(expected = "left: [false, false, false, false]")]
+fn undelivered_stop_outlasts_a_removal_that_is_posted_directly() {
+    let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    mesh.submit_order(
+        &[0, SITE],
+        sign_order(&SECOND, true, 1, REMOVAL_TIME_MS + 1),
+    );
+    mesh.update_manifests(&[0, SITE], &[FIRST]);
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(true);
+}
+
+/// The removal is signed at 100 ms, and the next revision records its publication at 300 ms.
+#[test]
+fn release_of_a_gateway_majority_outlasts_exactly_a_removal_that_is_published_after_it() {
+    for (released_at_ms, is_stopped) in [(200, false), (400, true)] {
+        let (mut mesh, majority) = (Mesh::start(&[FIRST, SECOND]), [0, 1, SITE]);
+        mesh.submit_order(&ALL, sign_order(&FIRST, true, 1, 1));
+        mesh.expire_rounds(&ALL);
+        mesh.submit_order(&majority, sign_order(&SECOND, false, 2, released_at_ms));
+        for time_ms in [REMOVAL_TIME_MS, 300] {
+            (mesh.0.iter_mut()).for_each(|host| host.removed_at_ms = Some(time_ms));
+            mesh.update_manifests(&majority, &[FIRST]);
+        }
+        mesh.update_manifests(&[2], &[FIRST]);
+        mesh.connect_hosts(&ALL);
+        mesh.assert_stopped(is_stopped);
+    }
+}
