@@ -1,6 +1,6 @@
 # A night tariff's end was read as a UTC offset
 
-- **Found by** a model tester of the operator's tools.
+- **Found by** model testers of the operator's tools, the second with `overnight_period_moves_prices.py`, which now passes.
 - **Symptom.** `2027-01-11 22:00-06:00` started at 04:00 UTC, also with `--time-zone`, and made the other rows' periods pass as offsets. `08:00+01:00[Asia/Tokyo]` ignored its zone.
 - **Cause.** Only an ascending pair of times could be a period. Parsing a timestamp discards its zone.
 - **Fix.** Any pair in one format may be a period. A file has offsets if a row has another format, or two rows would end at the same time. An offset that contradicts its zone is refused.

@@ -392,6 +392,21 @@ mod tests {
         }
     }
 
+    /// A known issue: the reply looks the same if all of its round trip was the request's, and the other command is newer.
+    #[test]
+    #[should_panic(expected = "the older command has superseded it")]
+    fn setpoint_over_a_slow_connection_outranks_an_older_one() {
+        let (given_at, received_at) = (Instant(5_000_000), Instant(6_200_000));
+        let clock = build_sample(10_850, &(given_at..received_at));
+        let mut issuer = Issuer::new(OPERATOR_SECRET, &build_manifest(1).parameters, 1);
+        issuer.record_sequence(10_000_000, None, clock.fleet_time_ms);
+        let given_at_us = clock.compute_min_time_us(given_at);
+        assert!(
+            !issuer.is_superseded(given_at_us),
+            "the older command has superseded it"
+        );
+    }
+
     #[test]
     fn later_sequence_supersedes_a_setpoint() {
         assert!(is_superseded(10_500_000, None));

@@ -543,3 +543,68 @@ fn command_after_a_very_slow_status_reply_outranks_no_command_that_the_reply_omi
         );
     }
 }
+
+/// Starts a gateway without the majority, whose sequence is an hour ahead and was given at `highest_time_ms`.
+fn start_gateway_with_sequence_lead(runtime: &Runtime, highest_time_ms: u64) -> OperatorClient {
+    let highest_sequence = read_clock().0 + 3_600_000_000;
+    let handle_request = async move |Json(request): Json<SetpointRequest>| {
+        if request.sequence > highest_sequence {
+            return Ok(Json(build_acknowledgement(request.sequence, true)));
+        }
+        Err(Refusal {
+            highest_sequence_time_ms: Some(highest_time_ms),
+            holds_command: Some(false),
+            ..build_refusal(RefusalCode::StaleSequence, highest_sequence)
+        })
+    };
+    let router = axum::Router::new().route("/v1/setpoints", post(handle_request));
+    start_routers_with_status(runtime, [router].into_iter(), false)
+}
+
+#[test]
+fn delayed_setpoint_outranks_only_an_older_command_that_a_refusal_reports() {
+    let runtime = Runtime::new().unwrap();
+    let given_at = read_clock() - Duration::from_secs(10);
+    let given_at_ms = given_at.0 / 1000;
+    for (highest_time_ms, expected) in [
+        (0, Outcome::Delivered),
+        (given_at_ms + 100, Outcome::Refused),
+    ] {
+        let operator = start_gateway_with_sequence_lead(&runtime, highest_time_ms);
+        let mut submission = operator.submit_delayed_setpoint(Power(3), LIFETIME, given_at);
+        assert_eq!(submission.wait_for_all_replies().get_outcome(), expected);
+    }
+}
+
+/// The first attempt has had no gateway's time, and so no sequence.
+#[test]
+fn first_signed_renewal_outranks_an_older_command_that_a_refusal_reports() {
+    let runtime = Runtime::new().unwrap();
+    let operator = start_gateway_with_sequence_lead(&runtime, 0);
+    let command = Command::Setpoint {
+        power: Power(3),
+        expires_at: read_clock(),
+    };
+    let mut expired = operator.start_command(command, read_clock(), true);
+    assert_eq!(expired.wait_for_all_replies().sequence, 0);
+    let receipt = expired.renew_setpoint(LIFETIME).wait_for_all_replies();
+    assert!(receipt.is_delivered(), "{receipt:?}");
+}
+
+/// A known issue: each line adds a step to the sequence, and the last is repeated when a gateway takes it again.
+#[test]
+#[should_panic(expected = "it outranks the next command")]
+fn unaccepted_lines_outrank_no_later_command_while_sequences_are_ahead() {
+    let runtime = Runtime::new().unwrap();
+    let fail: Script = |_| (Duration::ZERO, Err(RefusalCode::Unavailable));
+    let (operator, _) = start_gateways(&runtime, &[fail]);
+    let (_, highest_sequence) = receive_slow_status(&operator, 3_600_000, 0);
+    let receipts = [1, 2, 3].map(|power_w| {
+        let mut hold = operator.start_persistent_hold(Power(power_w), LIFETIME, read_clock());
+        hold.submission.wait_for_all_replies()
+    });
+    assert!(
+        receipts[2].sequence <= highest_sequence + SEQUENCE_STRIDE,
+        "it outranks the next command of another client"
+    );
+}

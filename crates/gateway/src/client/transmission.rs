@@ -181,6 +181,20 @@ impl Transmission {
         })
     }
 
+    /// Returns a higher sequence for a setpoint that has lost only to an older command, because that one's
+    /// sequence is ahead of the fleet time.
+    fn renumber_delayed_setpoint(&self, now: Instant, issuer: &Issuer) -> Option<u64> {
+        let given_at_us =
+            (issuer.reports.find_clock(now)?).compute_min_time_us(self.origin.given_at);
+        let receipt = self.receipts.borrow();
+        let sequence = issuer.number_delayed_command(given_at_us);
+        (matches!(self.command, Command::Setpoint { .. })
+            && self.origin.number == issuer.command_count
+            && !receipt.was_acknowledged
+            && sequence > receipt.sequence.max(given_at_us + CONCURRENCY_WINDOW_US))
+        .then_some(sequence)
+    }
+
     /// Fails with the reason if the command must not be signed any more. Only a release supersedes a stop.
     fn check_current(&self, now: Instant, issuer: &Issuer) -> Result<(), &'static str> {
         match self.command {
@@ -251,7 +265,8 @@ impl Transmission {
                     (sequence.min(given_at_us + CONCURRENCY_WINDOW_US)).max(overtake(0))
                 }
             }
-            _ => previous_sequence.saturating_add(1),
+            _ => (loss_count.and(self.renumber_delayed_setpoint(now, &issuer)))
+                .unwrap_or(previous_sequence.saturating_add(1)),
         };
         (self.receipts).send_modify(|receipt| receipt.sequence = sequence);
         Ok(issuer.sign_command(issued_at, clock, self.command, sequence))
@@ -318,7 +333,9 @@ impl Transmission {
                 && retry_deadline.is_some_and(|deadline| now < deadline)
                 && !self.receipts.borrow().is_delivered()
                 && self.check_current(now, &issuer).is_ok()
-                && (correction != Correction::RaiseSequence || self.may_overtake(now, &issuer))
+                && (correction != Correction::RaiseSequence
+                    || self.may_overtake(now, &issuer)
+                    || self.renumber_delayed_setpoint(now, &issuer).is_some())
                 && !(matches!(self.command, Command::Release) && self.is_superseded(now, &issuer))
             {
                 return Some(correction);

@@ -97,6 +97,9 @@ async fn execute_setpoint(
         (view.check_gateways(signed.value.gateways, is_override))
             .and_then(|()| view.check_sequence_lead(now, signed.value.sequence))
             .and_then(|()| view.check_setpoint_clock(now, node, signed.value.gateways))
+            .and_then(|()| {
+                view.check_setpoint_order(now, signed.value.sequence, signed.value.gateways)
+            })
             .and_then(|()| view.submit_setpoint(now, node, wall_time, signed))
             .map_err(|refusal| view.complete_refusal(now, refusal))
     });
@@ -187,8 +190,11 @@ async fn execute_stop_order(
                 confirmed_at,
             )
             .map_err(|refusal| view.complete_refusal(now, refusal))?;
-        if signed.value.state.is_stopped && !node.has_established_time() && !uses_majority_time {
+        let (is_stop, has_time) = (signed.value.state.is_stopped, node.has_established_time());
+        if is_stop && !has_time && !uses_majority_time {
             state.stop.merge_undated_stop(signed);
+        } else if !is_stop && !has_time && !acknowledgement.holds_command {
+            state.stop.merge_undated_release(signed);
         } else {
             state.stop.merge_order(signed);
         }

@@ -42,6 +42,12 @@ pub struct Watermark {
     sequence: u64,
     #[serde(with = "hex")]
     operator_key: [u8; 32],
+    /// When its command was given. Releases up to 0.2.0 did not store it.
+    #[serde(default)]
+    given_at: Option<FleetTime>,
+    /// Only in the stored form: the highest sequence as of when the gateway last held the command, if that is lower.
+    #[serde(default)]
+    confirmed_sequence: Option<u64>,
 }
 
 /// Replaces the `operator_key` of a watermark that the removal of its key has limited.
@@ -70,9 +76,18 @@ pub(super) struct Admission {
 
 impl Admission {
     pub fn new(watermark: Option<Watermark>, now: Instant) -> Self {
+        let confirmed_watermark = watermark.map(|watermark| match watermark.confirmed_sequence {
+            Some(sequence) => Watermark {
+                sequence,
+                given_at: None,
+                confirmed_sequence: None,
+                ..watermark
+            },
+            None => watermark,
+        });
         Self {
             watermark,
-            confirmed_watermark: watermark,
+            confirmed_watermark,
             stop: StopState::default(),
             stopped_at: None,
             newest_command: (0, None),
@@ -81,12 +96,20 @@ impl Admission {
         }
     }
 
+    pub fn build_stored_watermark(&self) -> Option<Watermark> {
+        let sequence = (self.confirmed_watermark).map_or(0, |watermark| watermark.sequence);
+        self.watermark.map(|watermark| Watermark {
+            confirmed_sequence: (sequence < watermark.sequence).then_some(sequence),
+            ..watermark
+        })
+    }
+
     /// Of setpoints and stop orders.
     pub fn get_highest_sequence(&self) -> u64 {
         self.get_setpoint_sequence().max(self.stop.sequence)
     }
 
-    /// Returns when the command with the highest sequence was given, if the gateway has seen it in this run.
+    /// Returns when the command with the highest sequence was given, if the gateway knows that.
     pub fn get_highest_sequence_time(&self) -> Option<FleetTime> {
         let (sequence, time) = self.newest_command;
         time.filter(|_| sequence == self.get_highest_sequence())
@@ -152,14 +175,27 @@ impl Admission {
             watermark.sequence = watermark.sequence.min(max_sequence);
             watermark.operator_key = REMOVED_KEY;
         }
+        // A stored date after `time` shows a wrong clock, then or now.
+        if let Some(watermark) = self.watermark
+            && watermark.sequence > self.newest_command.0
+            && watermark.given_at.is_some_and(|given_at| given_at <= time)
+        {
+            self.newest_command = (watermark.sequence, watermark.given_at);
+        }
         if let Some(setpoint) =
             newest.filter(|setpoint| setpoint.sequence > self.get_setpoint_sequence())
         {
-            self.watermark = Some(Watermark {
+            let mut watermark = Watermark {
                 sequence: setpoint.sequence,
                 operator_key: setpoint.operator_key.0,
-            });
+                given_at: None,
+                confirmed_sequence: None,
+            };
+            self.watermark = Some(watermark);
             self.record_command(setpoint.sequence, setpoint.issued_at, time);
+            let (sequence, given_at) = self.newest_command;
+            watermark.given_at = given_at.filter(|_| sequence == setpoint.sequence);
+            self.watermark = Some(watermark);
         }
     }
 
@@ -413,6 +449,50 @@ mod tests {
             let outcome = admission.admit_stop_order(&order, Instant(9_000_000), TIME);
             let correction = outcome.err().map(|refusal| refusal.fleet_time_ms.unwrap());
             assert_eq!(correction, expected_correction, "{order:?}");
+        }
+    }
+
+    #[test]
+    fn stored_watermark_keeps_the_date_of_its_command() {
+        let parameters = build_manifest(0).parameters;
+        let mut admission = Admission::new(None, Instant(0));
+        for (sequence, issued_at_ms) in [(9_000, 500), (9_001, 700)] {
+            let setpoint = build_setpoint(sequence, issued_at_ms);
+            admission.update_watermark(Some(&setpoint), &parameters, TIME);
+        }
+        let mut stored = serde_json::to_value(admission.watermark).unwrap();
+        let restore_date = |stored: &serde_json::Value, time| {
+            let watermark = serde_json::from_value(stored.clone()).unwrap();
+            let mut admission = Admission::new(Some(watermark), Instant(0));
+            admission.update_watermark(None, &parameters, time);
+            admission.get_highest_sequence_time()
+        };
+        assert_eq!(restore_date(&stored, TIME), Some(FleetTime(500)));
+        assert_eq!(restore_date(&stored, FleetTime(499)), None);
+        // Earlier releases stored no date.
+        stored.as_object_mut().unwrap().remove("given_at");
+        assert_eq!(restore_date(&stored, TIME), None);
+    }
+
+    #[test]
+    fn restart_confirms_no_setpoint_that_a_removed_key_has_given_without_a_majority() {
+        for (is_confirmed, expected) in [(false, None), (true, Some(RefusalCode::StaleSequence))] {
+            let mut parameters = build_manifest(0).parameters;
+            let mut admission = Admission::new(None, Instant(0));
+            admission.update_watermark(Some(&build_setpoint(5_000, 0)), &parameters, TIME);
+            admission.confirmed_watermark = admission.watermark;
+            admission.update_watermark(Some(&build_setpoint(9_000, 0)), &parameters, TIME);
+            if is_confirmed {
+                admission.confirmed_watermark = admission.watermark;
+            }
+            for _ in 0..2 {
+                admission = Admission::new(admission.build_stored_watermark(), Instant(0));
+            }
+            parameters.operator_keys.clear();
+            admission.update_watermark(None, &parameters, TIME);
+            let stale = find_refusal(&mut admission, 0, 5_000, TIME.0);
+            assert_eq!(stale, Some(RefusalCode::StaleSequence));
+            assert_eq!(find_refusal(&mut admission, 0, 5_001, TIME.0), expected);
         }
     }
 

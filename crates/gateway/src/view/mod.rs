@@ -120,7 +120,7 @@ impl FleetView {
     }
 
     pub fn get_watermark(&self) -> Option<Watermark> {
-        self.admission.watermark
+        self.admission.build_stored_watermark()
     }
 
     /// Returns the outages and a version that increases whenever they change.

@@ -1,6 +1,6 @@
 //! What an operator's request must satisfy beyond its signed fields' validity, and what the answer may claim.
 
-use super::{FleetView, MAX_COMMAND_AGE};
+use super::{FleetView, MAX_COMMAND_AGE, SEQUENCE_STRIDE};
 use crate::api::{Refusal, RefusalCode};
 use nexbridge_protocol::Node;
 use nexbridge_types::keys::SignerKey;
@@ -37,13 +37,35 @@ impl FleetView {
         node: &Node,
         voters: GatewaySet,
     ) -> Result<(), Refusal> {
-        let has_quorum = (self.get_fresh_report(now))
-            .is_some_and(|report| report.gateways.is_majority_of(voters));
-        if node.has_established_time() || has_quorum {
+        if node.has_established_time() || self.has_quorum(now, voters) {
             return Ok(());
         }
         let message = "a setpoint needs the fleet time, and this gateway reaches neither a gateway majority nor most sites since its machine started";
         Err(Refusal::new(RefusalCode::Unavailable, message))
+    }
+
+    /// While sequences are ahead, they count commands instead of time. Those that a gateway accepts without its
+    /// quorum would outrank later ones once the links return. A renewal adds too little for that.
+    pub fn check_setpoint_order(
+        &self,
+        now: Instant,
+        sequence: u64,
+        voters: GatewaySet,
+    ) -> Result<(), Refusal> {
+        let highest_sequence = self.admission.get_highest_sequence();
+        if highest_sequence <= compute_max_sequence(self.get_fleet_time(now), 0)
+            || sequence.saturating_sub(highest_sequence) < SEQUENCE_STRIDE / 2
+            || self.admission.stop.is_stopped
+            || self.has_quorum(now, voters)
+        {
+            return Ok(());
+        }
+        let message = "a new setpoint needs a gateway majority while sequences are ahead of the fleet time, and this gateway reaches none";
+        Err(Refusal::new(RefusalCode::Unavailable, message))
+    }
+
+    fn has_quorum(&self, now: Instant, voters: GatewaySet) -> bool {
+        (self.get_fresh_report(now)).is_some_and(|report| report.gateways.is_majority_of(voters))
     }
 
     /// Returns the time against which the `issued_at` of `order` is checked.
@@ -206,6 +228,27 @@ mod tests {
                 .is_ok()
         };
         assert_eq!([0b111, 0b001].map(is_accepted), [false, true]);
+    }
+
+    #[test]
+    fn new_setpoint_needs_its_quorum_while_sequences_are_ahead() {
+        let (mut view, _) = start_gateway();
+        let report = RoundReport {
+            gateways: GatewaySet(0b001),
+            ..RoundReport::default()
+        };
+        view.handle_event(Instant(0), &ServiceEvent::Round(report));
+        for (highest_sequence, step, mask, is_accepted) in [
+            (900_000_000, SEQUENCE_STRIDE, 0b111, false),
+            (900_000_000, SEQUENCE_STRIDE, 0b001, true),
+            (900_000_000, 1, 0b111, true),
+            (101_000_000, SEQUENCE_STRIDE, 0b111, true),
+        ] {
+            view.admission.stop.sequence = highest_sequence;
+            let sequence = highest_sequence + step;
+            let outcome = view.check_setpoint_order(Instant(0), sequence, GatewaySet(mask));
+            assert_eq!(outcome.is_ok(), is_accepted, "{sequence}, {mask:b}");
+        }
     }
 
     #[test]
