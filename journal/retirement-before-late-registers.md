@@ -6,7 +6,7 @@
 
 **Cause.** A receipt became final 3 s after the power was idle, whatever the registers did.
 
-**Fix.** Those 3 s start again whenever the registers count faster than standby consumption.
+**Fix.** Those 3 s start again whenever the registers count faster than standby consumption, for up to 90 s. `register_that_never_stops_counting_does_not_block_the_retirement` guards that bound.
 
 **Test.** `retiring_site_is_final_only_after_its_late_registers_have_counted` failed without the fix. The script passes: it billed 8,940 Wh for 8,932 at a delay of 12 s, and 8,510 for 8,597 at 20 s, both marked as estimates.
 
