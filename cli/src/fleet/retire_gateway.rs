@@ -42,13 +42,25 @@ fn wait_for_remaining_quorum(
         client => client?,
     };
     let deadline = Instant::now() + QUORUM_TIMEOUT;
+    poll_for_quorum(id, membership, options.no_publish, deadline, || {
+        fetch_reports(&client)
+    })
+}
+
+fn poll_for_quorum(
+    id: NodeId,
+    membership: Membership,
+    allows_silence: bool,
+    deadline: Instant,
+    mut fetch_reports: impl FnMut() -> Vec<LogReport>,
+) -> Result<()> {
+    let retiring = GatewaySet::from_iter([id]);
     let mut safe_since = None;
     loop {
-        let reports = fetch_reports(&client);
+        let reports = fetch_reports();
         let Some(known) = reports.iter().find(|report| !report.voter_sets.is_empty()) else {
             ensure!(
-                options.no_publish
-                    || reports.len() == membership.gateways.iterate_indexes().count(),
+                allows_silence || reports.len() == membership.gateways.iterate_indexes().count(),
                 "no gateway with the settlement log answers, so it may stop without {id}; repeat the command once one does, or pass --force"
             );
             return Ok(());
@@ -56,10 +68,8 @@ fn wait_for_remaining_quorum(
         let now = Instant::now();
         safe_since = can_continue_without(retiring, &reports, membership.retired)
             .then_some(safe_since.unwrap_or(now));
-        // A gateway that has just failed still counts as responsive.
-        let silent_bits = membership.gateways.0 & !retiring.0 & !find_log_holders(&reports).0;
-        let may_be_outdated = (reports.iter()).any(|report| report.responsive.0 & silent_bits != 0);
-        if safe_since.is_some_and(|since| !may_be_outdated || now - since > MAX_READ_INDEX_AGE) {
+        // A gateway that has just lost its links still counts as responsive, and may answer over HTTP.
+        if safe_since.is_some_and(|since| now - since > MAX_READ_INDEX_AGE) {
             return Ok(());
         }
         ensure!(
@@ -144,6 +154,30 @@ fn can_continue_without(retiring: GatewaySet, reports: &[LogReport], retired: Ga
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn retirement_is_refused_if_a_needed_gateway_has_just_lost_its_links() {
+        let all = GatewaySet(0b111);
+        let membership = Membership {
+            gateways: all,
+            retired: GatewaySet(0),
+            waived: GatewaySet(0),
+            generation: 0,
+        };
+        let mut responsive_bits = [0b111; 3];
+        let fetch_reports = || {
+            let current_bits = std::mem::replace(&mut responsive_bits, [0b011, 0b011, 0b100]);
+            Vec::from_iter((0..3).map(|index| LogReport {
+                sender: GatewaySet(1 << index),
+                voter_sets: vec![all],
+                responsive: GatewaySet(current_bits[index]),
+            }))
+        };
+        let id = NodeId::from_gateway_index(0);
+        let error = poll_for_quorum(id, membership, false, Instant::now(), fetch_reports);
+        let message = error.unwrap_err().to_string();
+        assert!(message.contains("would stop without g0"), "{message}");
+    }
 
     #[test]
     fn g0_can_retire_only_while_the_others_are_a_quorum() {

@@ -6,6 +6,7 @@ use nexbridge_fleet::files::{get_parent_directory, replace_file_with_mode};
 use nexbridge_ledger::{Identity, LedgerReader};
 use nexbridge_node::{LIMITS_FILE_NAME, StateFile, lock_data_directory};
 use nexbridge_types::NodeId;
+use serde::{Deserialize, Serialize};
 use std::fs::DirBuilder;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, chown};
 use std::path::Path;
@@ -13,8 +14,11 @@ use std::path::Path;
 const LEDGER_FILE_NAME: &str = "ledger-backup.sqlite";
 /// The identity of the restored backup, which outlasts a removed ledger.
 const ORIGIN_FILE_NAME: &str = "backup-origin.json";
+/// A [`RestoredState`].
+const RESTORED_STATE_FILE_NAME: &str = "backup-state.json";
 /// What a restore installs besides the ledger. The last names the site of the others.
-const RESTORED_FILE_NAMES: [&str; 5] = [
+const RESTORED_FILE_NAMES: [&str; 6] = [
+    RESTORED_STATE_FILE_NAME,
     LIMITS_FILE_NAME,
     history_keys::FILE_NAME,
     privacy_seeds::FILE_NAME,
@@ -22,18 +26,27 @@ const RESTORED_FILE_NAMES: [&str; 5] = [
     ORIGIN_FILE_NAME,
 ];
 
+/// What a restore has taken from its backup. While that is unchanged, the next restore replaces it.
+#[derive(Default, Serialize, Deserialize)]
+struct RestoredState {
+    settings: OwnerSettings,
+    latch: Option<Vec<u8>>,
+}
+
+fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {
+    Ok(path
+        .try_exists()?
+        .then(|| std::fs::read(path))
+        .transpose()?)
+}
+
 fn copy_optional_file(
     name: &str,
     source_directory: &Path,
     destination_directory: &Path,
 ) -> Result<()> {
-    let path = source_directory.join(name);
-    if path.try_exists()? {
-        replace_file_with_mode(
-            &destination_directory.join(name),
-            &std::fs::read(path)?,
-            0o600,
-        )?;
+    if let Some(content) = read_optional_file(&source_directory.join(name))? {
+        replace_file_with_mode(&destination_directory.join(name), &content, 0o600)?;
     }
     Ok(())
 }
@@ -130,7 +143,7 @@ pub fn restore_site(backup_directory: &Path, data_directory: &Path) -> Result<No
         "{} is not a site backup: it has no {LEDGER_FILE_NAME}",
         backup_directory.display()
     );
-    let mut settings = OwnerSettings::load(backup_directory)?;
+    let settings = OwnerSettings::load(backup_directory)?;
     // The lock would create it for root.
     create_data_directory(data_directory)?;
     let _lock = lock_data_directory(data_directory)?;
@@ -142,24 +155,44 @@ pub fn restore_site(backup_directory: &Path, data_directory: &Path) -> Result<No
         &serde_json::to_vec(&identity)?,
         0o600,
     )?;
-    // Limits that the owner has set in this directory are newer, and only `site resume` ends a drain.
-    if let Ok(own) = OwnerSettings::load(data_directory) {
-        let is_drained = settings.is_drained || own.is_drained;
-        if own.to_limits() != OwnerSettings::default().to_limits() {
-            settings = own;
-        }
-        settings.is_drained = is_drained;
-    }
     copy_secrets(backup_directory, data_directory)?;
-    // The directory's own latch, or its clearing, is newer.
-    if !data_directory.join(LIMITS_FILE_NAME).try_exists()? {
-        copy_optional_file(LIMITS_FILE_NAME, backup_directory, data_directory)?;
-    }
-    settings.store(data_directory)?;
+    restore_limits(settings, backup_directory, data_directory)?;
     for name in RESTORED_FILE_NAMES {
         transfer_to_directory_owner(&data_directory.join(name))?;
     }
     Ok(identity.site)
+}
+
+/// Installs the backup's `settings` and latch, except where the directory has its own, which are newer.
+fn restore_limits(
+    mut settings: OwnerSettings,
+    backup_directory: &Path,
+    data_directory: &Path,
+) -> Result<()> {
+    let state_path = data_directory.join(RESTORED_STATE_FILE_NAME);
+    let state_file = StateFile::<RestoredState>::new(state_path.clone());
+    let mut restored = state_file.read_value().unwrap_or_default();
+    let own = OwnerSettings::load(data_directory).unwrap_or_default();
+    // Only `site resume` ends a drain.
+    let is_drained = settings.is_drained || own.is_drained;
+    if [restored.settings, OwnerSettings::default()]
+        .map(|settings| settings.to_limits())
+        .contains(&own.to_limits())
+    {
+        restored.settings = settings;
+    } else {
+        settings = own;
+    }
+    settings.is_drained = is_drained;
+    settings.store(data_directory)?;
+
+    let latch_path = data_directory.join(LIMITS_FILE_NAME);
+    if read_optional_file(&latch_path)?.is_none_or(|own| Some(own) == restored.latch) {
+        copy_optional_file(LIMITS_FILE_NAME, backup_directory, data_directory)?;
+        restored.latch = read_optional_file(&latch_path)?;
+    }
+    replace_file_with_mode(&state_path, &serde_json::to_vec(&restored)?, 0o600)?;
+    Ok(())
 }
 
 #[cfg(test)]
@@ -188,6 +221,22 @@ mod tests {
             assert_eq!(settings.min_charge_percent, expected_percent);
             settings.min_charge_percent = 30.0;
             settings.store(data.path()).unwrap();
+        }
+    }
+
+    #[test]
+    fn second_restore_replaces_the_limits_and_the_latch_of_the_first() {
+        let [backup, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        std::fs::copy(FIXTURE_PATH, backup.path().join(LEDGER_FILE_NAME)).unwrap();
+        for (min_charge_percent, latch) in [(10.0, "learned"), (30.0, "latched")] {
+            let mut settings = OwnerSettings::default();
+            settings.min_charge_percent = min_charge_percent;
+            settings.store(backup.path()).unwrap();
+            std::fs::write(backup.path().join(LIMITS_FILE_NAME), latch).unwrap();
+            restore_site(backup.path(), data.path()).unwrap();
+            assert_eq!(OwnerSettings::load(data.path()).unwrap(), settings);
+            let content = std::fs::read_to_string(data.path().join(LIMITS_FILE_NAME));
+            assert_eq!(content.unwrap(), latch);
         }
     }
 
