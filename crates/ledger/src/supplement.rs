@@ -61,7 +61,8 @@ pub struct Supplement {
     pub link_records: Vec<Signed<LinkRecord>>,
     /// The lowest and the highest weight in the saved receipts of each period.
     pub weights_kwh: BTreeMap<Period, [u32; 2]>,
-    pub chain_start: Option<ChainStart>,
+    /// That of the newest receipt of each period. A later period's does not cover an earlier one's.
+    pub chain_starts: BTreeMap<Period, ChainStart>,
 }
 
 /// How finely a statement divides the energy that the site has not filed.
@@ -117,9 +118,7 @@ impl Supplement {
             end,
             link_records: list_newest_link_records(entries),
             weights_kwh: list_weight_ranges(entries),
-            chain_start: entries
-                .last()
-                .and_then(|opened| opened.statement.chain_start),
+            chain_starts: entries.iter().filter_map(find_chain_start).collect(),
         })
     }
 }
@@ -182,6 +181,13 @@ fn list_newest_link_records(entries: &[OpenedEntry]) -> Vec<Signed<LinkRecord>> 
         records.extend(matched.map(|(_, record)| record));
     }
     records.into_values().collect()
+}
+
+fn find_chain_start(opened: &OpenedEntry) -> Option<(Period, ChainStart)> {
+    Some((
+        opened.entry.headers.first()?.value.period,
+        opened.statement.chain_start?,
+    ))
 }
 
 fn list_weight_ranges(entries: &[OpenedEntry]) -> BTreeMap<Period, [u32; 2]> {

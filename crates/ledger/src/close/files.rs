@@ -99,10 +99,12 @@ fn check_statement(
         }
         let claim = Claim {
             is_final: stated.is_final,
-            chain_start: statement
-                .supplement
-                .as_ref()
-                .and_then(|supplement| supplement.chain_start),
+            chain_start: statement.supplement.as_ref().and_then(|supplement| {
+                supplement
+                    .chain_starts
+                    .get(&acknowledgement.value.period)
+                    .copied()
+            }),
             weights_kwh: statement.supplement.as_ref().and_then(|supplement| {
                 (supplement.weights_kwh.get(&acknowledgement.value.period)).copied()
             }),

@@ -112,3 +112,29 @@ fn joiner_whose_opening_receipt_precedes_the_rebuild_is_final() {
         }
     }
 }
+
+#[test]
+fn continuation_in_a_later_period_hides_no_lost_receipts_in_a_file() {
+    let mut books = Books::new(&[1000; 3]);
+    for (interval, first_interval, filing_interval) in [(0, 0, 2), (1, 0, 2), (2, 2, 3)] {
+        let chain_start = ChainStart {
+            sample_interval: filing_interval,
+            filing_interval,
+            first_interval,
+            follows_rebuild: true,
+        };
+        books.add_clearing(&Clearing {
+            metered_kwh: (0..3).map(|site| (site, 0)).collect(),
+            is_period_end: interval > 0,
+            chain_starts: [(2, chain_start)].into(),
+            ..Clearing::default()
+        });
+    }
+    rebuild_log(&mut books, 1);
+    let (paths, mut options) = (write_statements(&books, &[0, 1, 2]), build_options());
+    options.period = Some(0);
+    let closing = close_files(&books, &paths, &options);
+    assert_incomplete(&closing, "site 2 has begun its receipts anew");
+    options.period = Some(1);
+    assert_final(&close_files(&books, &paths, &options), &[0; 3]);
+}
