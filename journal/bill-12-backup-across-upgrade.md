@@ -52,7 +52,11 @@ A second model read the recovery and found six defects. Each has a test in `crat
 - An emptied site that restarted began to meter from the recovered registers.
 - A repair dropped the recovery's cursors.
 
-A recovered record that was pending at the upgrade cannot be told from a saved one. If it may be of an earlier month, the site stays `INCOMPLETE`, and `--accept` pays it. No test covers that, because the fixture has one month.
+With the 0.1.0 binary, 37 intervals across a month's end and two neighbors that lost their disks together, one then stayed `disputed` or `missing`. The other had regained their last record
+from a third copy after its offer. A site now offers again when a link gains records (`recovered_third_copies_are_offered_to_their_counterparty`).
+Four reruns gave the same final amounts in both months. In two, both ends still lacked one record, presumably because 0.1.0 had been stopped before it stored the third copy.
+
+A recovered record that was pending at the upgrade cannot be told from a saved one. If it may be of an earlier month, the site stays `INCOMPLETE`, and `--accept` pays it. So does a record of an earlier month that both ends have lost. No test covers these two, because the fixture has one month.
 A site checks only its own signature on a returned record; `ledger verify` checks both.
 
 ## Cost

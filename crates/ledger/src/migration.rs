@@ -8,6 +8,7 @@ use crate::receipts::OpenedEntry;
 use crate::selection::Selection;
 use nexbridge_settlement::{Amount, Interval, MaskedCharge, Registers};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,11 +53,16 @@ impl MigrationState {
             // month, the close of that month has omitted it, so the opening balance must keep it.
             let schedule = reader.get_identity().schedule;
             let find_month = |interval| Selection::find_month(schedule, interval);
-            let is_month_ambiguous = sample.time == migration.last_sample.time
-                && (history.get_summary().get_saved_interval()).map(find_month)
-                    != Some(find_month(opening.interval));
+            let is_earlier_month = (history.get_summary().get_saved_interval()).map(find_month)
+                != Some(find_month(opening.interval));
             is_recovered = true;
-            is_ambiguous = is_month_ambiguous || history.may_lack_records(&peers);
+            is_ambiguous = if is_earlier_month {
+                // That close may also have paid a record that both ends have lost since.
+                sample.time == migration.last_sample.time
+                    || history.may_lack_records(&BTreeSet::new())
+            } else {
+                history.may_lack_records(&peers)
+            };
         }
         if sample.time == migration.last_sample.time
             && balance.energy_mwh == migration.balance.energy_mwh

@@ -94,19 +94,19 @@ impl LedgerWriter {
         Ok((writer, state))
     }
 
-    /// Returns the payload of the answer to `peer`.
+    /// Returns the payloads to send, each with its recipient.
     pub(crate) fn handle_recovery_event(
         &mut self,
         recovery: &mut Recovery,
         peer: NodeId,
         event: &Event,
-    ) -> Result<Option<Vec<u8>>, ErrorKind> {
+    ) -> Result<Vec<(NodeId, Vec<u8>)>, ErrorKind> {
         if self.stored_owner.is_none() && matches!(event, Event::Message(Message::Offer(_))) {
             self.execute_request(&StoreRequest::default())?;
         }
         match &mut self.connection {
             Some(connection) => recovery.handle_event(connection, peer, event),
-            None => Ok(None),
+            None => Ok(Vec::new()),
         }
     }
 

@@ -41,8 +41,8 @@ impl TimedEvent {
 pub(super) enum Input {
     Event(Box<TimedEvent>),
     Stored(Box<StoreResponse>),
-    /// A job of the recovery has ended, with this answer.
-    Recovered(Option<Box<ServiceOutput>>),
+    /// A job of the recovery has ended, with these outputs.
+    Recovered(Vec<ServiceOutput>),
     Stop,
 }
 
@@ -70,7 +70,7 @@ struct Progress {
     store_warning_time: Option<Instant>,
     /// By peer and kind. They wait until the settlement does not need the store.
     recovery_events: BTreeMap<(NodeId, u8), recovery::Event>,
-    recovery_output: Option<ServiceOutput>,
+    recovery_outputs: Vec<ServiceOutput>,
     is_stopping: bool,
     saved_interval: Option<Interval>,
     meter_fault: Option<&'static str>,
@@ -105,7 +105,7 @@ impl MachineThread {
             is_store_busy: true,
             store_warning_time: Some(clock.node_time + STORE_WARNING_DELAY),
             recovery_events: BTreeMap::new(),
-            recovery_output: None,
+            recovery_outputs: Vec::new(),
             is_stopping: false,
             saved_interval: None,
             meter_fault: None,
@@ -153,9 +153,9 @@ impl MachineThread {
                         .insert((peer, event.get_kind()), event);
                 }
             }
-            Input::Recovered(output) => {
+            Input::Recovered(outputs) => {
                 (progress.is_store_busy, progress.store_warning_time) = (false, None);
-                progress.recovery_output = output.map(|output| *output);
+                progress.recovery_outputs.extend(outputs);
             }
             Input::Stored(response) => {
                 (progress.is_store_busy, progress.store_warning_time) = (false, None);
@@ -183,7 +183,7 @@ impl MachineThread {
         let now = progress.advance_time();
         let mut has_output = false;
         while let Some(output) =
-            (progress.recovery_output.take()).or_else(|| self.settlement.poll_output(now))
+            (progress.recovery_outputs.pop()).or_else(|| self.settlement.poll_output(now))
         {
             self.outputs.send(output).ok()?;
             has_output = true;

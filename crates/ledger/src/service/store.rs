@@ -59,15 +59,13 @@ impl StoreThread {
                 Job::Recovery(peer, event) => {
                     let (writer, _) = writer.as_mut().expect("the ledger has opened");
                     let result = writer.handle_recovery_event(&mut self.recovery, peer, &event);
-                    let payload = result.unwrap_or_else(|error| {
+                    let payloads = result.unwrap_or_else(|error| {
                         log::error!("cannot exchange records of release 0.1.0 with site {peer} until the next session: {error}");
-                        None
+                        Vec::new()
                     });
-                    Input::Recovered(
-                        payload
-                            .map(|payload| ServiceOutput::SendReliable { peer, payload })
-                            .map(Box::new),
-                    )
+                    let build_output =
+                        |(peer, payload)| ServiceOutput::SendReliable { peer, payload };
+                    Input::Recovered(payloads.into_iter().map(build_output).collect())
                 }
             };
         }

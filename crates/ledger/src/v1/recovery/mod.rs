@@ -95,6 +95,8 @@ pub(crate) struct Recovery {
     requests: BTreeMap<u32, Interval>,
     /// Their offers had nothing newer than the ledger. They offer again only in their next session.
     unneeded_peers: BTreeSet<u32>,
+    /// The neighbors that have had a session with this process.
+    session_peers: BTreeSet<u32>,
 }
 
 impl Recovery {
@@ -111,17 +113,20 @@ impl Recovery {
             keyring: Keyring::new(secret),
             requests: BTreeMap::new(),
             unneeded_peers: BTreeSet::new(),
+            session_peers: BTreeSet::new(),
         }
     }
 
-    /// Returns the payload of the answer. `connection` is that of the site's ledger.
+    /// Returns the payloads to send, each with its recipient. `connection` is that of the site's ledger.
     pub fn handle_event(
         &mut self,
         connection: &mut Connection,
         peer: NodeId,
         event: &Event,
-    ) -> Result<Option<Vec<u8>>, ErrorKind> {
+    ) -> Result<Vec<(NodeId, Vec<u8>)>, ErrorKind> {
         let (peer, summary) = (peer.0, read_summary(connection)?);
+        self.session_peers.insert(peer);
+        let mut messages = Vec::new();
         let answer = match (event, summary) {
             (Event::NewSession, Some(summary)) => build_offer(&summary, peer).map(Message::Offer),
             (Event::Message(Message::Request { first_interval }), Some(summary)) => {
@@ -143,13 +148,15 @@ impl Recovery {
             }
             (Event::Message(Message::Batch(batch)), summary) => {
                 let summary = summary.unwrap_or_else(|| self.build_empty_summary());
-                self.handle_batch(connection, summary, peer, batch)?
+                self.handle_batch(connection, summary, peer, batch, &mut messages)?
             }
         };
         if let Some(Message::Request { first_interval }) = answer {
             self.requests.insert(peer, first_interval);
         }
-        Ok(answer.map(|message| encode(&(RECOVERY_TAG, message))))
+        messages.extend(answer.map(|message| (peer, message)));
+        let encode_message = |(id, message)| (NodeId(id), encode(&(RECOVERY_TAG, message)));
+        Ok(messages.into_iter().map(encode_message).collect())
     }
 
     fn build_empty_summary(&self) -> Summary {
@@ -190,13 +197,15 @@ impl Recovery {
         Ok(None)
     }
 
-    /// Commits all of `batch` or nothing.
+    /// Commits all of `batch` or nothing. Adds to `offers` one for each other neighbor whose link has gained
+    /// records, because that neighbor may have lost them too.
     fn handle_batch(
         &self,
         connection: &mut Connection,
         mut summary: Summary,
         peer: u32,
         batch: &Batch,
+        offers: &mut Vec<(u32, Message)>,
     ) -> Result<Option<Message>, ErrorKind> {
         let Some(backups) = self.open_batch(peer, batch) else {
             log::error!(
@@ -210,7 +219,10 @@ impl Recovery {
         let is_first_batch = cursor.is_none();
         let first_interval =
             cursor.map_or(find_first_interval(&summary), |cursor| cursor.next_interval);
-        if batch.first_interval != first_interval || (is_first_batch && backups.is_empty()) {
+        if batch.first_interval != first_interval {
+            return Ok(Some(Message::Request { first_interval }));
+        }
+        if is_first_batch && backups.is_empty() {
             return Ok(None);
         }
         if is_first_batch {
@@ -259,6 +271,9 @@ impl Recovery {
             },
         )?;
         transaction.commit()?;
+        for &id in (counterparties.intersection(&self.session_peers)).filter(|id| **id != peer) {
+            offers.extend(build_offer(&summary, id).map(|offer| (id, Message::Offer(offer))));
+        }
         if is_complete {
             log::info!(
                 "site {peer} has returned its copies of this site's records of release 0.1.0"

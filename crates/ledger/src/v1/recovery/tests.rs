@@ -19,6 +19,8 @@ struct Fixture {
     root: TempDir,
     owner: Owner,
     recovery: Recovery,
+    /// The recipients of the offers that `SITE` has sent.
+    offered_peers: Vec<u32>,
 }
 
 impl Fixture {
@@ -49,6 +51,7 @@ impl Fixture {
             root,
             owner,
             recovery,
+            offered_peers: Vec::new(),
         }
     }
 
@@ -72,8 +75,15 @@ impl Fixture {
     /// Returns the answer of `SITE`.
     fn send_message(&mut self, peer: u32, message: Message) -> Option<Message> {
         let (mut connection, event) = (self.open_connection(), Event::Message(message));
-        let payload = (self.recovery).handle_event(&mut connection, NodeId(peer), &event);
-        payload.unwrap().map(|bytes| decode(&bytes[1..]).unwrap())
+        let payloads = (self.recovery).handle_event(&mut connection, NodeId(peer), &event);
+        let mut answer = None;
+        for (recipient, bytes) in payloads.unwrap() {
+            match decode(&bytes[1..]).unwrap() {
+                Message::Offer(_) => self.offered_peers.push(recipient.0),
+                message => answer = Some(message),
+            }
+        }
+        answer
     }
 
     fn run_session(&mut self, peer: u32) {
@@ -166,4 +176,15 @@ fn repair_keeps_the_cursors() {
     fixture.run_session(0);
     repair_ledger(fixture.root.path(), fixture.owner).unwrap();
     assert_eq!(fixture.read_complete_peers(), Some(vec![0]));
+}
+
+#[test]
+fn recovered_third_copies_are_offered_to_their_counterparty() {
+    let mut fixture = Fixture::new(None);
+    fixture.recovery.session_peers.extend(PEERS);
+    fixture.run_session(0);
+    let chains = fixture.read_summary().unwrap().chains;
+    let expected = Vec::from_iter(chains.into_keys().filter(|peer| *peer != 0));
+    assert!(!expected.is_empty());
+    assert_eq!(fixture.offered_peers, expected);
 }
