@@ -11,6 +11,8 @@ use std::time::Duration;
 const RECOVERY_COUNT: usize = 3;
 /// The shortest step of a ramp. On a local network, the rounding of ages alone can exceed the latency.
 const MIN_AGE_ERROR: Duration = Duration::from_millis(50);
+/// Half the longest round trip of a mobile link. A fleet must balance in time on those, so they slow no ramp.
+const MAX_MOBILE_AGE_ERROR: Duration = Duration::from_millis(150);
 
 /// The arrival of the announcement of a lease.
 #[derive(Clone, Copy)]
@@ -38,7 +40,9 @@ impl Arrival {
 
     fn compute_ramp_delay(&self, timing: LeaseTiming, has_slow_links: bool) -> Duration {
         let delay = self.age.saturating_sub(timing.get_regular_lead());
-        if has_slow_links || self.has_uncertain_age(timing) {
+        if has_slow_links
+            || self.has_uncertain_age(timing) && self.max_age_error > MAX_MOBILE_AGE_ERROR
+        {
             delay + self.max_age_error
         } else {
             delay
@@ -78,5 +82,29 @@ impl LatenessDetector {
 
     pub fn is_late(&self) -> bool {
         self.is_late
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_path_beyond_a_mobile_link_slows_the_ramps_of_a_fast_mesh() {
+        let timing = LeaseTiming::new(Duration::from_millis(750), Duration::from_millis(150));
+        for (error_ms, expected_ms) in [(100, 0), (150, 0), (160, 160)] {
+            let age = Duration::from_millis(error_ms);
+            let arrival = Arrival {
+                age,
+                max_age_error: age,
+                is_idle: false,
+            };
+            let mut detector = LatenessDetector::default();
+            detector.add_sample(arrival, timing, false);
+            assert_eq!(
+                detector.get_ramp_delay(),
+                Duration::from_millis(expected_ms)
+            );
+        }
     }
 }
