@@ -328,6 +328,23 @@ pub(crate) mod tests {
         assert_eq!(power, -870.0);
     }
 
+    /// The range of a ramp's writes explains such readings, so they correct neither the report nor the gain.
+    #[test]
+    #[should_panic(expected = "the report is")]
+    fn known_issue_ramp_hides_a_gain_error() {
+        const GAIN: f64 = 1.017;
+        let mut aligner = MeterAligner::new(None);
+        for time_ms in (0..=4_000).step_by(50) {
+            write_power(&mut aligner, time_ms, 1, 100.0 * time_ms as f64);
+        }
+        let report_w = read_and_report(&mut aligner, 4_000, GAIN * 395_000.0);
+        let expected_w = GAIN * aligner.compute_mean_write(Instant(4_000_000), |_, _| 0.0);
+        assert!(
+            (report_w / expected_w - 1.0).abs() < 0.01,
+            "the report is {report_w} W, expected {expected_w} W"
+        );
+    }
+
     #[test]
     fn write_below_the_assignment_is_reported() {
         let mut aligner = MeterAligner::new(None);

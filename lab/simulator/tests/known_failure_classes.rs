@@ -257,3 +257,24 @@ fn island_cancels_the_offset_of_an_inverter_that_cannot_charge() {
     scenario.faults = vec![build_fault(5.0, FaultAction::Partition, &[NodeId(3)])];
     assert_rule_holds(&scenario, "islands_idle");
 }
+
+/// The log excludes an absent entry site until other sites have stored that it is back.
+#[test]
+#[should_panic(expected = "saved_in_time")]
+fn entry_site_that_returns_alone_saves_in_time() {
+    let mut scenario = build_ring(&[50.0; 24], &[(0.0, 5_000)], 70.0);
+    scenario.settings.settlement_interval_s = 30;
+    let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+    let mut links = simulation.get_manifest().links.iter();
+    let entry_id = links.find(|(_, id)| id.is_gateway()).unwrap().0;
+    drop(simulation);
+    let other_ids = Vec::from_iter((0..24).map(NodeId).filter(|id| *id != entry_id));
+    scenario.faults = vec![
+        Fault {
+            duration_s: Some(17.0),
+            ..build_fault(9.0, FaultAction::Kill, &[entry_id])
+        },
+        build_fault(25.0, FaultAction::Kill, &other_ids),
+    ];
+    assert_rule_holds(&scenario, "saved_in_time");
+}

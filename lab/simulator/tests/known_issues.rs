@@ -129,6 +129,16 @@ fn shortfall_refers_to_a_setpoint_that_only_a_cut_off_gateway_has_received() {
     assert_rule_holds_in_campaign(Campaign::General, &[821_162], "truthful_status");
 }
 
+#[test]
+#[should_panic(expected = "power_tolerance")]
+fn balancing_ramps_on_slow_links_stay_within_the_tolerance() {
+    assert_rule_holds_in_campaign(
+        Campaign::General,
+        &[12_001_213, 12_001_400],
+        "power_tolerance",
+    );
+}
+
 /// Some sites misjudge the age of the island's announcements by up to 74 ms.
 #[test]
 #[should_panic(expected = "islands_idle")]
