@@ -11,4 +11,10 @@ stays against a statement that ends early.
 
 **Tests.** `truncated_output_is_refused`, `older_file_does_not_reverse_a_complete_amount_in_a_forced_close`.
 
-**Cost.** A treasurer who deletes rows must also delete the column `scope`. A cut within the first row, or later before rows that sum to zero, goes unnoticed.
+**Cost.** A treasurer who deletes rows must also delete the column `scope`.
+
+**Further cuts.** A second tester read that a cut within the first row, or before rows that sum to zero, went unnoticed. A header with `scope` now requires it in every row, and every member with a weight
+needs a row. `truncated_output_is_refused` and `output_that_lacks_balanced_rows_is_refused` failed without that. Eight earlier scripts on `--previous` still pass on real processes; none of them cuts a file.
+
+**A later period's output.** With the output of `--period 1`, the close of the month pays period 0. That is right if no other close has paid it, which no input shows, and a close with a gap writes the same scope.
+The close says so (`close_names_the_earlier_periods_that_the_previous_output_omits`).

@@ -84,7 +84,7 @@ pub struct Closing {
     pub lines: Vec<Line>,
     /// What is missing, disputed or withheld.
     pub problems: Vec<String>,
-    /// Names an unfinished period.
+    /// Names an unfinished period, and earlier ones that `--previous` omits.
     pub note: Option<String>,
 }
 

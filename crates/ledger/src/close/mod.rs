@@ -35,9 +35,10 @@ use coverage::check_coverage;
 use defect::Defect;
 use enrollment::{Enrollment, list_enrollments};
 use lines::{Part, build_closing};
-use nexbridge_settlement::{Header, Schedule};
+use nexbridge_settlement::{Header, Period, Schedule};
 use nexbridge_types::manifest::RevisionKind;
 use nexbridge_types::{Manifest, NodeId};
+use std::collections::BTreeSet;
 use v1_records::{V1Records, find_upgrade_revision, may_have_undated_upgrade};
 
 #[derive(Debug, thiserror::Error)]
@@ -54,6 +55,10 @@ pub enum CloseError {
     DifferentWeights(u64),
     #[error("--previous is the close of {previous}, but this is that of {current}")]
     DifferentScope { previous: Scope, current: Scope },
+    #[error(
+        "--previous has no row for site {0}, so it is truncated; to state other payments, delete the column `scope`"
+    )]
+    MissingPreviousRow(NodeId),
 }
 
 pub fn close_month(
@@ -113,6 +118,14 @@ pub fn close_month(
         )
     };
     let mut parts = Vec::from_iter(headers.iter().map(build_part));
+    check_previous_rows(&sites, &parts, options)?;
+    if let Some(note) = describe_omitted_periods(scope, options) {
+        coverage.note = Some(
+            coverage
+                .note
+                .map_or(note.clone(), |other| format!("{other}\n{note}")),
+        );
+    }
     let get_v1_weight_kwh = |site| v1_records.get_weight_kwh(manifest, site, upgrade_revision);
     let is_membership_unknown = |site| {
         v1_records.may_have_joined_later(site, upgrade_revision)
@@ -187,6 +200,37 @@ fn check_previous_scope(
         Some(previous) => Err(CloseError::DifferentScope { previous, current }),
         None => Ok(()),
     }
+}
+
+/// Yields the first and the last period of each previous amount.
+fn iterate_previous_periods(options: &CloseOptions) -> impl Iterator<Item = [Period; 2]> {
+    (options.previous_amounts.values()).filter_map(|amount| amount.scope?.periods)
+}
+
+/// Every close has a line for each member with a weight in its periods.
+fn check_previous_rows(
+    sites: &[NodeId],
+    parts: &[Part],
+    options: &CloseOptions,
+) -> Result<(), CloseError> {
+    let periods = BTreeSet::from_iter(iterate_previous_periods(options).flatten());
+    let missing = (parts.iter())
+        .filter(|part| part.period.is_some_and(|period| periods.contains(&period)))
+        .flat_map(|part| sites.iter().zip(&part.weights_kwh))
+        .find(|(site, weight_kwh)| {
+            **weight_kwh > 0 && !options.previous_amounts.contains_key(site)
+        });
+    missing.map_or(Ok(()), |(site, _)| {
+        Err(CloseError::MissingPreviousRow(*site))
+    })
+}
+
+/// No file shows whether another close has paid the periods before those of `--previous`.
+fn describe_omitted_periods(current: Scope, options: &CloseOptions) -> Option<String> {
+    let [previous_first, _] = iterate_previous_periods(options).min()?;
+    (current.periods?[0] < previous_first).then(|| format!(
+        "--previous starts with period {previous_first}, so `due` pays the month's earlier periods in full"
+    ))
 }
 
 /// An older manifest would omit the members that have joined since. One from a restored fleet

@@ -44,7 +44,7 @@ pub fn read_previous_amounts(
     path: &Path,
 ) -> Result<BTreeMap<NodeId, PreviousAmount>, PreviousError> {
     let mut amounts = BTreeMap::new();
-    let (mut balance, mut has_scope) = (Cents::ZERO, false);
+    let mut balance = Cents::ZERO;
     let columns = Columns {
         required: &["site_id", "amount"],
         optional: &[
@@ -83,10 +83,12 @@ pub fn read_previous_amounts(
         let is_pool = row.get_text("site_id").eq_ignore_ascii_case("pool");
         if amount.scope.is_some() {
             balance += amount.position.unwrap_or_default() + amount.pool_share;
-        } else if has_scope {
-            return Err(row.reject_value("scope", "is missing, so the file is truncated"));
+        } else if row.get_column_names().iter().any(|name| name == "scope") {
+            return Err(row.reject_value(
+                "scope",
+                "is missing, so the file is truncated; to state other payments, delete that column",
+            ));
         }
-        has_scope = amount.scope.is_some();
         if is_pool {
             return Ok(());
         }

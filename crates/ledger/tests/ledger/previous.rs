@@ -192,7 +192,7 @@ fn truncated_output_is_refused() {
     .unwrap();
     let path = books.directory.path().join("previous.csv");
     let line_ends = Vec::from_iter((0..bytes.len()).filter(|index| bytes[*index] == b'\n'));
-    for length in (line_ends[1]..line_ends[4]).chain([line_ends[0]]) {
+    for length in line_ends[0]..line_ends[4] {
         std::fs::write(&path, &bytes[..length]).unwrap();
         assert!(read_previous_amounts(&path).is_err(), "length = {length}");
     }
@@ -269,4 +269,45 @@ fn provisional_close_names_its_open_period() {
     let paths = write_statements(&books, &[0, 1, 2, 3]);
     let note = close_with_gateways(&books, &paths, 0, &build_options()).note;
     assert!(note.is_some_and(|note| note.starts_with("period 1 has not ended")));
+}
+
+#[test]
+fn output_that_lacks_balanced_rows_is_refused() {
+    let mut books = Books::new(&[1000; 3]);
+    books.add_clearing(&Clearing {
+        metered_kwh: (0..3).map(|site| (site, 0)).collect(),
+        is_period_end: true,
+        ..Clearing::default()
+    });
+    let paths = write_statements(&books, &[0, 1, 2]);
+    let build_paid_options = || CloseOptions {
+        operator_payment: Cents(3000),
+        ..build_options()
+    };
+    let mut first = close_files(&books, &paths, &build_paid_options());
+    first.lines.truncate(2);
+    let options = add_previous(&books, &first, build_paid_options());
+    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+    let mut evidence = Evidence::new(&keys);
+    evidence.add_files(&paths, get_month());
+    let error = close_month(&books.fleet.manifest, &evidence, &options).err();
+    assert!(error.is_some_and(|error| error.to_string().contains("no row for site 2")));
+}
+
+#[test]
+fn close_names_the_earlier_periods_that_the_previous_output_omits() {
+    let books = build_example(|_, clearing| clearing.is_period_end = true);
+    for (period, is_named) in [(0, false), (1, true)] {
+        let options = CloseOptions {
+            period: Some(period),
+            ..build_options()
+        };
+        let first = close_with_gateways(&books, &[], 0, &options);
+        let options = add_previous(&books, &first, build_options());
+        let note = close_with_gateways(&books, &[], 0, &options).note;
+        assert_eq!(
+            note.is_some_and(|note| note.contains("--previous starts with period 1")),
+            is_named
+        );
+    }
 }
