@@ -15,3 +15,5 @@ and `verify` warns that only the fleet's manifest decides. `node_manifest_verifi
 
 `verify` also keeps a summary of every selected receipt in memory. Dropping the old ones needs all inputs in the order of time, and exports are in any order. `--day` bounds it for ledgers.
 `memory_of_an_audit_is_independent_of_its_selection` is expected to fail.
+
+The empty export of a member that first ran in a later month looks like one whose rows were removed, so it stays a problem. `verify` asked for a file name that it already had, and now asks for the whole export.

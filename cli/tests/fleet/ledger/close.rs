@@ -77,7 +77,11 @@ fn close_pays_what_the_meters_show() {
         fs::write(fleet.get_path(name), "").unwrap();
         let output =
             fleet.run_expecting(&format!("{verify} {name}"), if is_problem { 1 } else { 2 });
-        assert_eq!(output.contains("it has no records"), is_problem, "{output}");
+        assert_eq!(
+            output.contains("although its site was a member"),
+            is_problem,
+            "{output}"
+        );
     }
     fleet.sign_statements("some", &[0, 3, 4, RETIRED_SITE]);
     fs::write(fleet.get_path("some/Thumbs.db"), [0xd0, 0xcf, 0x11, 0xe0]).unwrap();

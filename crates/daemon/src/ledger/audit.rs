@@ -90,10 +90,13 @@ pub fn verify_ledgers(arguments: &VerifyArguments, mut output: impl Write) -> Re
         {
             Some(ExportedRecords::V1(rows)) => v1_audit.add_rows(rows),
             Some(ExportedRecords::V2(rows)) if rows.is_empty() => {
-                let is_expected = parse_site_name(path)
-                    .is_some_and(|site| keys.is_outside_membership(site, &intervals));
-                return Ok((!is_expected).then_some(
-                    "it has no records; if its site was no member in this time, name it site-ID with the same extension",
+                let Some(site) = parse_site_name(path) else {
+                    return Ok(Some(
+                        "it has no records; if its site was no member in this time, name it site-ID with the same extension",
+                    ));
+                };
+                return Ok((!keys.is_outside_membership(site, &intervals)).then_some(
+                    "it has no records, although its site was a member in this time; if that site first ran later, verify its ledger or an export without --month",
                 ));
             }
             Some(ExportedRecords::V2(rows)) => audit.add_rows(rows),
