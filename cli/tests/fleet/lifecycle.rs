@@ -48,6 +48,24 @@ fn supervisor_restarts_processes_and_down_leaves_none() {
 }
 
 #[test]
+fn rolling_restart_continues_after_nodes_that_are_retired_meanwhile() {
+    let fleet = TestFleet::create(6, "");
+    fleet.run("fleet up");
+    let before = fleet.read_process_ids();
+    let has_restarted =
+        |name: &str| (fleet.read_process_ids().get(name)).is_some_and(|id| *id != before[name]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| fleet.run("fleet restart --nodes 1,2,4 --pause 5"));
+        wait_until("site 1 has restarted", || has_restarted("1"));
+        // The last step of a retirement.
+        let mut plan = HostPlan::load(&fleet.get_directory()).unwrap();
+        plan.processes.retain(|name, _| name != "1" && name != "2");
+        plan.save(&fleet.get_directory()).unwrap();
+    });
+    assert!(has_restarted("4"));
+}
+
+#[test]
 fn sites_that_are_terminated_in_an_idle_fleet_are_listed_as_maintenance() {
     let fleet = TestFleet::create(6, "");
     fleet.run("fleet up");

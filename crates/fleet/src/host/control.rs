@@ -71,12 +71,13 @@ pub fn stop_supervisor(directory: &FleetDirectory) -> Result<bool> {
 }
 
 /// Restarts `ids` together, and fails unless each new process then stays up for `observation_time`.
+/// Skips a node that a retirement has removed from the plan, or removes meanwhile.
 pub fn restart_processes(
     directory: &FleetDirectory,
     ids: &[NodeId],
     observation_time: Duration,
 ) -> Result<()> {
-    let read_process_ids = || -> Result<Vec<Option<u32>>> {
+    let read_process_ids = || -> Result<BTreeMap<NodeId, Option<u32>>> {
         ensure!(
             find_supervisor(directory)?.is_some(),
             "the fleet in {} is not up",
@@ -84,30 +85,31 @@ pub fn restart_processes(
         );
         let table: BTreeMap<String, u32> =
             serde_json::from_slice(&fs::read(directory.get_process_table_path())?)?;
+        let plan = HostPlan::load(directory)?;
         Ok(ids
             .iter()
-            .map(|id| table.get(&id.to_string()).copied())
+            .filter(|id| plan.processes.contains_key(&id.to_string()))
+            .map(|id| (*id, table.get(&id.to_string()).copied()))
             .collect())
     };
     let old = read_process_ids()?;
     let mut plan = HostPlan::load(directory)?;
     for id in ids {
-        let entry = (plan.processes.get_mut(&id.to_string()))
-            .with_context(|| format!("node {id} does not run on this host"))?;
-        entry.generation += 1;
+        if let Some(entry) = plan.processes.get_mut(&id.to_string()) {
+            entry.generation += 1;
+        }
     }
     plan.save(directory)?;
-    let mut new = Vec::new();
+    let mut new = BTreeMap::new();
     let have_started = wait_until(DRAIN_TIMEOUT + INTERRUPT_TIMEOUT, || {
         new = read_process_ids()?;
-        Ok(new
-            .iter()
-            .zip(&old)
-            .all(|(new, old)| new.is_some() && new != old))
+        Ok((new.iter())
+            .all(|(id, process_id)| process_id.is_some() && old.get(id) != Some(process_id)))
     })?;
     std::thread::sleep(observation_time);
     ensure!(
-        have_started && read_process_ids()? == new,
+        have_started
+            && (read_process_ids()?.iter()).all(|(id, process_id)| new.get(id) == Some(process_id)),
         "not all of the nodes {ids:?} stayed up after their restart; see {}",
         directory.get_log_path("supervisor").display()
     );
