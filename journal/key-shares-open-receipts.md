@@ -25,7 +25,7 @@ The readings were encrypted to the old key before, so a model tester found their
 
 Tests: `new_key_alone_continues_the_bill_and_opens_no_earlier_receipt`, `history_survives_a_new_key_and_an_empty_disk_with_the_former_root`,
 `replicas_survive_a_new_key_and_an_empty_disk`, `key_directory_or_backup_or_old_key_keeps_a_former_root`.
-The second replaces `history_survives_the_loss_of_key_and_disk_together`: it has the same assertions, and the owner keeps the root.
+The second replaces an earlier test of a lost key and disk: it has the same assertions, and the owner keeps the root.
 
 ## Cost
 

@@ -7,4 +7,4 @@
 - **Test.** `delayed_setpoint_has_the_date_of_its_command_while_sequences_are_ahead`
 - **Cost.** If a gateway finds such a date too old, the client needs another round trip.
 - **Remains.** Gateways accept no date that is over 2 s old. A setpoint that is signed again for that reason has the time of signing, and one that waits
-  for over about 1.2 s for its status reply is dated too late (`setpoint_after_a_very_slow_status_reply_has_the_date_of_its_command`).
+  for over about 1.2 s for its status reply is dated too late ([fixed later](slow-status-reply-overtakes-newer.md)).

@@ -23,7 +23,7 @@ For the loss of both, it splits the root of its statement keys among all neighbo
 
 ## Tests
 
-`crates/settlement/tests/site/recovery.rs`: `history_survives_the_loss_of_key_and_disk_together`, `one_neighbor_opens_the_history_of_a_site_that_has_run_with_its_new_key`.
+`crates/settlement/tests/site/recovery.rs`: `one_neighbor_opens_the_history_of_a_site_that_has_run_with_its_new_key`.
 The older test that expected the loss now also erases a neighbor's share.
 
 ## Cost

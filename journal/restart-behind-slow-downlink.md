@@ -1,4 +1,4 @@
-# Open: a site that restarts behind a slow downlink makes the fleet exceed the command
+# First attempt: a site that restarts behind a slow downlink makes the fleet exceed the command
 
 **Found by** a model tester of dispatch. Release 0.2.0 has it too.
 
@@ -11,4 +11,4 @@ slew gain, wherever it exceeded the mesh's lead. The first violation was unchang
 at delays of 0.25 to 1.3 s. I did not trace why the first ramp escapes that limit. Counting the difference on every site would slow
 all balancing on slow meshes, where it is already late. The attempt is not in the code.
 
-**Test.** `known_issue_site_that_restarts_behind_a_slow_downlink`, an expected failure.
+[A later fix](restart-behind-a-slow-downlink.md) has the present state and the test.

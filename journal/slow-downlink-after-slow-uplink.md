@@ -1,4 +1,4 @@
-# Open: after a slow uplink, a slow downlink exceeds the command beyond 3 s
+# First attempt: after a slow uplink, a slow downlink exceeds the command beyond 3 s
 
 **Found by** a model tester of dispatch. Release 0.2.0 passes the tester's script.
 
@@ -11,4 +11,4 @@ round trip or the latency that are still inflated may delay the takeover; I have
 **Why it is open.** No fix was built. The tester suspects the [fix for one slow downlink](power-4-slow-downlink.md), which stays, because the bug that it fixed
 gave five times the command in every period.
 
-**Test.** `known_issue_slow_downlink_after_a_slow_uplink`, an expected failure.
+[A later fix](slow-downlink-after-a-slow-uplink.md) has the present state and the test.

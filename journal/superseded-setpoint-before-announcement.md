@@ -7,4 +7,6 @@
 
 **Fix.** It presumes so at once, until a gateway that has the same manifest revision states otherwise.
 
+**Test.** The one above.
+
 **Cost.** A valid earlier setpoint resumes up to one period later.
