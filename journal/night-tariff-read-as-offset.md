@@ -7,3 +7,7 @@
 - **Tests.** `doubtful_rows_are_refused_with_their_cause`, `time_that_names_its_zone_is_not_read_as_utc`
 - **Real processes.** `prices import` refuses both rows with their cause, and still reads a day of hourly rows with the offset -05:00. I saw both tests fail without the fix.
 - **Cost.** A file with one row per day like `2027-01-11 13:00-05:00` needs a `T` or a matching `--time-zone`.
+
+Another model tester found a regression of this fix: `18:00-00:00` followed by `00:00-00:00` passed as offsets, because a period of 24 hours ended at its own start. It now ends a day later.
+The new rows of `doubtful_rows_are_refused_with_their_cause` failed without that, and `whole_day_period_moves_prices.py` passes with it. `row_that_cannot_be_a_period_shows_that_the_file_has_offsets`
+had two rows that are also consecutive periods, and now has a third that is none.

@@ -293,6 +293,16 @@ mod tests {
             ("2027-10-31 22:00-06:00,5", false, "may be a period"),
             ("2027-10-31 06:00-06:00,5", true, "may be a period"),
             (
+                "2027-01-12 18:00-00:00,5\n2027-01-13 00:00-00:00,6",
+                true,
+                "may be a period",
+            ),
+            (
+                "2027-01-12 22:00-06:00,5\n2027-01-13 06:00-06:00,6",
+                false,
+                "may be a period",
+            ),
+            (
                 "2027-10-31 06:00-12:00,5\n2027-10-31 22:00-06:00,6",
                 false,
                 "line 2",
@@ -402,8 +412,8 @@ mod tests {
 
     #[test]
     fn row_that_cannot_be_a_period_shows_that_the_file_has_offsets() {
-        let text = "start_time,price_per_mwh\n2027-10-31 04:00-05:00,1\n2027-10-31 05:00-05:00,2\n";
-        let expected = vec![(36, Some(1_000)), (40, Some(2_000))];
+        let text = "start_time,price_per_mwh\n2027-10-31 04:00-05:00,1\n2027-10-31 05:00-05:00,2\n2027-10-31 06:00-05:00,3\n";
+        let expected = vec![(36, Some(1_000)), (40, Some(2_000)), (44, Some(3_000))];
         assert_eq!(read_changes(text, false), Ok(expected));
     }
 }

@@ -73,7 +73,7 @@ fn classify_suffix(text: &str, zone: Option<&TimeZone>) -> Option<Suffix> {
         .is_some_and(|(_, time_text)| time_text.len() == end_text.len());
     if has_period_format && zone.is_none_or(|zone| zone.to_offset(timestamp) != offset) {
         let date = pieces.date();
-        let end_date = if end < start {
+        let end_date = if end <= start {
             date.tomorrow().ok()?
         } else {
             date
