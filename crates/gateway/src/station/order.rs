@@ -29,7 +29,7 @@ pub(super) struct TimeTag {
 pub(super) struct DelayEstimator {
     /// The tag and the arrival of the frame with the least delay.
     reference: Option<(i64, Instant)>,
-    /// Whether a tag has had a fraction of a second.
+    /// Whether a command's tag has had a fraction of a second.
     has_fine_tags: bool,
     /// The arrival of the first of the newest frames whose delay is too long for the connection.
     queued_since: Option<Instant>,
@@ -62,9 +62,12 @@ impl DelayEstimator {
 
     /// Takes the time of a clock synchronization, with which a master announces a step of its clock.
     pub fn record_synchronization(&mut self, now: Instant, time_ms: i64, max_delay: Duration) {
+        let has_fine_tags = self.has_fine_tags;
         if self.measure_delay(now, time_ms, max_delay) > max_delay {
             (self.reference, self.queued_since) = (Some((time_ms, now)), None);
         }
+        // Its resolution says nothing about that of the commands.
+        self.has_fine_tags = has_fine_tags;
     }
 }
 
@@ -288,6 +291,27 @@ mod tests {
                 let error_us = arrival.estimate_given_at().0.abs_diff(given_at_ms * 1000);
                 assert!(error_us <= 2_000, "{arrival:?}");
             }
+        }
+    }
+
+    #[test]
+    fn synchronization_with_milliseconds_makes_no_tag_of_whole_seconds_late() {
+        let mut estimator = DelayEstimator::default();
+        estimator.record_synchronization(Instant(1_250_000), 1_250, Duration::MAX);
+        let delay = estimator.measure_delay(Instant(5_900_000), 5_000, Duration::from_millis(300));
+        assert_eq!(delay, Duration::ZERO);
+    }
+
+    /// A known issue: the first tag after a step back of 3 s has the bytes and the arrival of one that was queued for 3 s.
+    #[test]
+    #[should_panic(expected = "the step counts as a delay")]
+    fn setpoint_after_an_unannounced_clock_step_is_dated_at_its_arrival() {
+        for offset_ms in [-600, 0, 4_000] {
+            let mut estimator = DelayEstimator::default();
+            estimator.measure_delay(Instant(1_000_000), 1_000 + offset_ms, Duration::MAX);
+            let max_delay = Duration::from_millis(200);
+            let delay = estimator.measure_delay(Instant(10_000_000), 7_000 + offset_ms, max_delay);
+            assert!(delay.is_zero(), "the step counts as a delay of {delay:?}");
         }
     }
 
