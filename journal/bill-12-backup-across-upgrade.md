@@ -56,7 +56,12 @@ With the 0.1.0 binary, 37 intervals across a month's end and two neighbors that 
 from a third copy after its offer. A site now offers again when a link gains records (`recovered_third_copies_are_offered_to_their_counterparty`).
 Four reruns gave the same final amounts in both months. In two, both ends still lacked one record, presumably because 0.1.0 had been stopped before it stored the third copy.
 
-A recovered record that was pending at the upgrade cannot be told from a saved one. If it may be of an earlier month, the site stays `INCOMPLETE`, and `--accept` pays it. So does a record of an earlier month that both ends have lost. No test covers these two, because the fixture has one month.
+A model tester then found that a record which was pending at the upgrade returned as a saved one, so that the old month and the opening balance both billed it
+(`recovered_pending_record_billed_twice.py`). No neighbor knows whether the site had saved a link's newest record, but the opening balance includes every pending one. A reader now marks as pending
+the one subset of those records that explains that balance. If none does, `ledger sign` refuses an earlier month with such a record, and the month of the upgrade needs `--accept`.
+`recovered_record_that_the_opening_balance_includes_stays_pending` and `recovered_month_that_the_opening_balance_contradicts_is_not_signed` failed without that.
+The script passes 5 of 5 runs once its reference close has `--accept` too; without it, that close withholds a large opening balance.
+The same holds if both ends have lost a record of an earlier month; no test covers that.
 A site checks only its own signature on a returned record; `ledger verify` checks both.
 
 ## Cost

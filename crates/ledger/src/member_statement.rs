@@ -2,7 +2,7 @@
 
 use crate::database::LedgerReader;
 use crate::error::LedgerError;
-use crate::migration::find_migration_problem;
+use crate::migration::{MigrationState, find_migration_problem};
 use crate::receipts::OpenedEntry;
 use crate::selection::{Selection, SelectionError};
 use crate::supplement::{Supplement, UnfiledDetail};
@@ -74,6 +74,10 @@ pub enum SignError {
         "the ledger lacks receipts of period {0}; let the site run until it has fetched them from the gateways"
     )]
     Incomplete(Period),
+    #[error(
+        "the opening receipt has not confirmed the recovered records of {0}; let the site run until its neighbors and the gateways have answered, or use the file that it signed before the loss"
+    )]
+    UnconfirmedRecovery(Selection),
     #[error("the ledger has nothing for {0}")]
     Empty(Selection),
 }
@@ -123,7 +127,8 @@ fn build_v1_statement(
     key: &SignerKey,
 ) -> Result<Option<MonthlyStatement>, SignError> {
     let is_migrated = reader.get_signing_key().is_some();
-    let opening_interval = reader.read_opening_entry()?.map(|opening| opening.interval);
+    let opening = reader.read_opening_entry()?;
+    let opening_interval = opening.as_ref().map(|opening| opening.interval);
     // A site that migrates late may have saved records since. They belong with its opening balance.
     let last_interval = match opening_interval {
         Some(interval) if interval < *intervals.start() => return Ok(None),
@@ -135,6 +140,16 @@ fn build_v1_statement(
     let Some(view) = view.filter(|view| !(lacks_opening && view.is_empty())) else {
         return Ok(None);
     };
+    // A link's newest record may be in the opening balance too, which a later month pays.
+    if reader.read_recovered_peers()?.is_some()
+        && last_interval != Interval::MAX
+        && view.get_summary().get_saved_interval() <= Some(last_interval)
+    {
+        let state = opening.map(|opening| MigrationState::read(reader, &opening));
+        if matches!(state.transpose()?, None | Some(MigrationState::Incomplete)) {
+            return Err(SignError::UnconfirmedRecovery(month));
+        }
+    }
     // Only a whole chain ends in the summary, which has a checksum.
     let all_intervals = 0..=Interval::MAX;
     let history = (reader.read_v1_view(&all_intervals)?).expect("the snapshot has not changed");

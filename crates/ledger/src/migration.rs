@@ -49,7 +49,7 @@ impl MigrationState {
             if history.lacks_statements() {
                 return Ok(Self::Incomplete);
             }
-            // A record that was pending at the upgrade returns as a saved one. If it is of an earlier
+            // The reader may have failed to identify a record that was pending. If it is of an earlier
             // month, the close of that month has omitted it, so the opening balance must keep it.
             let schedule = reader.get_identity().schedule;
             let find_month = |interval| Selection::find_month(schedule, interval);

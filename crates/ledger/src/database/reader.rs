@@ -77,13 +77,26 @@ impl LedgerReader {
             }
             result => result?,
         };
-        Ok(Self {
+        let mut reader = Self {
             connection,
             path: path.to_owned(),
             identity: contents.get_identity().ok_or(ErrorKind::Missing)?,
             contents,
             _copy_directory: copy_directory,
-        })
+        };
+        reader.mark_pending_records().map_err(|error| error.kind)?;
+        Ok(reader)
+    }
+
+    fn mark_pending_records(&mut self) -> Result<(), LedgerError> {
+        if self.read_recovered_peers()?.is_some()
+            && let Some(opening) = self.read_opening_entry()?
+            && let Some(summary) = &mut self.contents.v1_summary
+        {
+            v1::recovery::mark_pending_records(&self.connection, summary, &opening)
+                .map_err(|kind| kind.with_path(&self.path))?;
+        }
+        Ok(())
     }
 
     pub fn get_identity(&self) -> Identity {

@@ -277,6 +277,19 @@ impl Summary {
         true
     }
 
+    /// Reverts [`Self::append_record`] for `newest`, which follows `previous` on its link.
+    pub fn mark_pending(&mut self, newest: SignedRecord, previous: Option<FlowRecord>) {
+        let peer = newest.record.get_counterparty(self.site);
+        let chain = self.chains.entry(peer).or_default();
+        *chain = Chain {
+            saved_head: previous.map(|record| (record.interval, record.compute_hash())),
+            saved_record: previous,
+            saved_wh: chain.saved_wh - newest.record.get_receivable_wh(self.site),
+            unconfirmed: Some(newest),
+            agreement: None,
+        };
+    }
+
     /// The statements' positions minus the saved records, which is pending plus carried energy.
     pub fn get_unsaved_wh(&self) -> i64 {
         let saved_wh: i64 = self.chains.values().map(|chain| chain.saved_wh).sum();

@@ -116,6 +116,13 @@ impl LedgerView {
                 }
             } else {
                 let SavedRecord { signed, .. } = borsh::from_slice(bytes).map_err(to_error)?;
+                // A recovery stores a pending record like a saved one.
+                let chain = summary.chains.get(&signed.record.get_counterparty(site));
+                if (chain.and_then(|chain| chain.unconfirmed))
+                    .is_some_and(|pending| pending.record.interval == signed.record.interval)
+                {
+                    continue;
+                }
                 opening_balance_wh += signed.record.get_receivable_wh(site);
                 if range.contains(&signed.record.interval) {
                     let view = intervals.entry(signed.record.interval).or_default();

@@ -13,7 +13,7 @@ use nexbridge_fleet::change::Change;
 use nexbridge_fleet::generate::GeneratedFleet;
 use nexbridge_fleet::{FleetDirectory, read_secret_key};
 use nexbridge_ledger::close::{CloseError, CloseOptions, Closing, Evidence, Status, close_month};
-use nexbridge_ledger::member_statement::sign_month;
+use nexbridge_ledger::member_statement::{SignError, sign_month};
 use nexbridge_ledger::migration::find_migration_problem;
 use nexbridge_ledger::supplement::UnfiledDetail;
 use nexbridge_ledger::v1::MonthlyStatement;
@@ -606,4 +606,54 @@ fn old_month_pays_no_share_to_a_site_that_joined_later() {
     let closing = upgrade.close_files(&paths, &options);
     assert_eq!(closing.problems, [""; 0]);
     assert_eq!(closing.lines[4].operator_share, Cents(500));
+}
+
+/// Site 1 migrates in February with `extra_wh` more than its recovered records leave. Returns its statement of January.
+fn sign_recovered_month(extra_wh: i64) -> Result<MonthlyStatement, SignError> {
+    let mut upgrade =
+        Upgrade::new(|opening, _| opening.residual.amount.energy_mwh += extra_wh * 1_000);
+    let schedule = upgrade.books.get_owner(1).identity.schedule;
+    let entries = &mut upgrade.books.entries[1];
+    entries.truncate(1);
+    let acknowledgement = entries[0].acknowledgement.as_mut().unwrap();
+    acknowledgement.value.next_interval = get_month().get_intervals(schedule).unwrap().end() + 1;
+    let path = upgrade.books.get_data_path(1);
+    fs::create_dir(&path).unwrap();
+    let ledger_path = path.join(LEDGER_FILE_NAME);
+    back_up_ledger(&upgrade.root.path().join("fleet/data/1"), &ledger_path).unwrap();
+    let schema = "CREATE TABLE recovery (peer INTEGER PRIMARY KEY, next_interval INTEGER, is_complete INTEGER)";
+    (rusqlite::Connection::open(ledger_path)
+        .unwrap()
+        .execute_batch(schema))
+    .unwrap();
+    let reader = upgrade.books.write_ledger(1, Vec::new());
+    let secret = upgrade.books.get_secret(1);
+    Ok(
+        sign_month(&reader, get_month(), secret, UnfiledDetail::Total)?
+            .v1
+            .unwrap()
+            .value,
+    )
+}
+
+#[test]
+fn recovered_record_that_the_opening_balance_includes_stays_pending() {
+    /// Of the newest records with sites 2 and 3.
+    const RECEIVABLE_WH: [i64; 2] = [57_786, 93_566];
+    let saved = sign_recovered_month(0).unwrap();
+    let pending = sign_recovered_month(RECEIVABLE_WH.iter().sum()).unwrap();
+    let differences_wh = [0, 2, 3, 4].map(|peer| {
+        (saved.links[&peer].amount_nanos - pending.links[&peer].amount_nanos) / 100_000
+    });
+    assert_eq!(
+        differences_wh,
+        [0, RECEIVABLE_WH[0].into(), RECEIVABLE_WH[1].into(), 0]
+    );
+    assert!(pending.is_final);
+}
+
+#[test]
+fn recovered_month_that_the_opening_balance_contradicts_is_not_signed() {
+    let error = sign_recovered_month(1).err();
+    assert!(error.is_some_and(|error| error.to_string().contains("has not confirmed")));
 }

@@ -5,10 +5,12 @@
 //! not wait for this: [`crate::migration`] compares it with the result.
 
 mod keys;
+mod pending;
 mod tables;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use pending::mark_pending_records;
 pub(crate) use tables::{has_started_empty, read_complete_peers};
 
 use super::format::{Backup, SavedRecord, Summary};
