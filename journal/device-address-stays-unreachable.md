@@ -6,8 +6,10 @@
 
 **Cause.** The driver kept its address whenever a lookup contained it.
 
-**Fix.** From the second consecutive failure on, the addresses of a name take turns.
+**Fix.** After a failure, the driver uses the address that has last worked if the name has it, and otherwise the name's first.
 
-**Test.** `unreachable_address_yields_to_each_other_address_of_its_host` failed without the fix. The script passes.
+**Tried and undone.** Trying each address in turn cost 6 s per unreachable one after a device's restart of 0.5 s, and delayed a stop by 12 s. A model tester of the devices found that with `short_restart_tries_unreachable_addresses.py`.
 
-**Cost.** A device that returns may first be tried at its other addresses.
+**Test.** `preferred_address_returns_once_its_host_name_has_it_again` covers the choice. It has no counterpart in the old code, on which each of the two scripts showed its bug. Both pass now.
+
+**Limit.** As in 0.2.0, a name's other addresses are not tried while it has the preferred one.

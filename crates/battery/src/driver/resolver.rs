@@ -18,22 +18,12 @@ impl Resolver {
         }
     }
 
-    /// Returns `current` until a lookup has finished. Its addresses take turns while `is_unreachable`.
-    pub fn choose_address(&mut self, current: SocketAddr, is_unreachable: bool) -> SocketAddr {
-        let addresses = (self.lookup.take_if(|lookup| lookup.is_finished()))
-            .and_then(|lookup| lookup.join().ok())
-            .unwrap_or_default();
-        // The order of a lookup's result may rotate, so only a sorted list visits every address.
-        let mut sorted = addresses.clone();
-        sorted.sort_unstable();
-        let next = match addresses.contains(&current) {
-            false => addresses.first(),
-            true if is_unreachable => {
-                (sorted.iter().find(|other| **other > current)).or(sorted.first())
-            }
-            true => None,
-        };
-        next.copied().unwrap_or(current)
+    /// Returns `None` until a lookup has finished with an address. An attempt at an unreachable address takes
+    /// seconds, so `preferred` wins whenever the name has it.
+    pub fn choose_address(&mut self, preferred: SocketAddr) -> Option<SocketAddr> {
+        let lookup = self.lookup.take_if(|lookup| lookup.is_finished())?;
+        let addresses = lookup.join().ok()?;
+        (addresses.contains(&preferred).then_some(preferred)).or(addresses.first().copied())
     }
 }
 
@@ -41,28 +31,20 @@ impl Resolver {
 mod tests {
     use super::*;
 
-    fn choose_address(
-        addresses: [SocketAddr; 3],
-        current: SocketAddr,
-        is_unreachable: bool,
-    ) -> SocketAddr {
-        let lookup = std::thread::spawn(move || addresses.to_vec());
-        while !lookup.is_finished() {
-            std::thread::yield_now();
-        }
-        let lookup = Some(lookup);
-        Resolver { lookup }.choose_address(current, is_unreachable)
-    }
-
     #[test]
-    fn unreachable_address_yields_to_each_other_address_of_its_host() {
-        let [first, second, third] =
-            ["127.0.0.1:502", "127.0.0.2:502", "[::1]:502"].map(|text| text.parse().unwrap());
-        for addresses in [[first, second, third], [second, first, third]] {
-            assert_eq!(choose_address(addresses, third, false), third);
-            for (current, expected) in [(third, first), (first, second), (second, third)] {
-                assert_eq!(choose_address(addresses, current, true), expected);
+    fn preferred_address_returns_once_its_host_name_has_it_again() {
+        let [preferred, other] = ["127.0.0.1:502", "[::1]:502"].map(|text| text.parse().unwrap());
+        for (addresses, expected) in [
+            (vec![], None),
+            (vec![other], Some(other)),
+            (vec![other, preferred], Some(preferred)),
+        ] {
+            let lookup = std::thread::spawn(move || addresses);
+            while !lookup.is_finished() {
+                std::thread::yield_now();
             }
+            let lookup = Some(lookup);
+            assert_eq!(Resolver { lookup }.choose_address(preferred), expected);
         }
     }
 }

@@ -13,6 +13,7 @@ use crate::{DeviceDescription, DeviceError, Point};
 use mio::{Registry, Token};
 use nexbridge_types::{Instant, Power};
 use std::mem;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
@@ -64,6 +65,8 @@ enum Stage {
 pub(super) struct Session {
     pub address: DeviceAddress,
     resolver: Resolver,
+    /// That of the latest complete poll, or else the first one.
+    preferred_address: SocketAddr,
     connection: Option<(Link, Stage)>,
     pipelining: Pipelining,
     /// The limits and faults of earlier connections.
@@ -95,6 +98,7 @@ pub(super) struct Session {
 impl Session {
     pub fn new(address: DeviceAddress) -> Self {
         Self {
+            preferred_address: address.address,
             address,
             resolver: Resolver::default(),
             connection: None,
@@ -185,11 +189,9 @@ impl Session {
         registration: &(Registry, Token),
     ) -> std::io::Result<()> {
         if self.connection.is_none() && now >= self.reconnect_at {
-            // At least two connections have failed since the last successful poll.
-            let is_unreachable = self.reconnect_delay > 2 * MIN_RECONNECT_DELAY;
-            self.address.address = self
-                .resolver
-                .choose_address(self.address.address, is_unreachable);
+            if let Some(address) = self.resolver.choose_address(self.preferred_address) {
+                self.address.address = address;
+            }
             let link = Link::open(self.address.address, self.address.unit_id, self.pipelining)?;
             let points = list_points(&self.address.description);
             let stage = if points.iter().any(|(point, _)| point.model.is_some()) {
@@ -334,6 +336,7 @@ impl Session {
             device.is_ready = true;
             (self.is_polling, self.polled_at) = (false, now);
             self.failure = None;
+            self.preferred_address = self.address.address;
             self.reconnect_delay = MIN_RECONNECT_DELAY;
         }
         Ok(())
