@@ -159,8 +159,11 @@ impl FleetClock {
     }
 
     /// Whether only the wall clock shows that `time` is slow. Either may be wrong, so the site books by neither.
+    /// That takes a saved established time, which cancels a constant error of the wall clock.
     fn is_wall_clock_ahead(&self, now: Instant, time: FleetTime) -> bool {
-        self.continue_established_time(now).is_none()
+        self.saved
+            .is_some_and(|saved| saved.get_established().is_some())
+            && self.continue_established_time(now).is_none()
             && (self.estimate_time(now)).is_some_and(|own| own.time.0 > time.0 + MIN_STEP_MS)
     }
 

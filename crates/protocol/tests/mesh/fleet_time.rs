@@ -358,6 +358,18 @@ fn site_with_a_correct_clock_books_no_energy_by_a_slow_provisional_time() {
 }
 
 #[test]
+fn new_site_with_a_fast_clock_books_by_a_provisional_time() {
+    let mut network = start_ring(6, 1);
+    network.machines.fill(Default::default());
+    network.machines[0].wall_offset_ms = 3_000;
+    network.partition(&[0, 6]);
+    reboot_hosts(&mut network, 0..7);
+    assert_error(&mut network, 40, 0..1, 0);
+    let round = network.hosts[0].observer.round.unwrap();
+    assert!(round.is_time_provisional && round.fleet_time.is_some());
+}
+
+#[test]
 fn site_clock_does_not_overrule_the_gateway_however_long_the_two_are_alone() {
     let mut network = start_ring(6, 1);
     network.machines.fill(Default::default());
