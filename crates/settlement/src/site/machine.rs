@@ -548,6 +548,7 @@ impl SiteSettlement {
         } else {
             NEW_METER_TIMEOUT
         };
+        let has_waited = self.reading_awaited_since.is_some();
         if account.is_meter_current {
             self.reading_awaited_since = None;
         } else if now < *self.reading_awaited_since.get_or_insert(now) + timeout {
@@ -560,7 +561,12 @@ impl SiteSettlement {
             account.start_without_meter(clock.read(now));
         }
         if let Some(recorder) = &mut account.recorder {
-            recorder.advance_to(self.schedule.get_interval(clock.read(now)));
+            let interval = self.schedule.get_interval(clock.read(now));
+            // The write at the interval's end has passed, so a crash would move later energy to the wait's start.
+            if has_waited && interval > recorder.get_open_interval() {
+                recorder.store_open_reading();
+            }
+            recorder.advance_to(interval);
         }
         true
     }

@@ -30,7 +30,7 @@ pub(super) struct UndatedReadings {
     /// The number of readings that `series` was offered, and how many of them it stands for with one.
     offered_count: usize,
     series_stride: usize,
-    /// The interval of the first unverified time, and that of the newest header at the last one.
+    /// The earliest interval of an unverified time, and that of the newest header at the last one.
     unverified_intervals: Option<(Interval, Option<Interval>)>,
     /// What an earlier process has stored.
     pub earlier_sample: Option<Sample>,
@@ -65,6 +65,8 @@ impl UndatedReadings {
     ) -> bool {
         let (first_interval, known_interval) =
             (self.unverified_intervals).get_or_insert((interval, header_interval));
+        // The time may have stepped back.
+        *first_interval = interval.min(*first_interval);
         std::mem::replace(known_interval, header_interval) < header_interval
             && header_interval >= Some(*first_interval)
             && header_interval == interval.checked_sub(1)

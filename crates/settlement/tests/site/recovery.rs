@@ -696,3 +696,35 @@ fn retiring_site_is_final_only_after_its_late_registers_have_counted() {
         fleet.assert_billed_once(1);
     }
 }
+
+#[test]
+fn site_saves_after_its_fast_unverified_time_has_been_corrected() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(25.5);
+    fleet.sites[1].unverified_lead_s = Some(3_600);
+    fleet.start_site(1);
+    fleet.run_until(45.0);
+    fleet.sites[1].unverified_lead_s = Some(0);
+    fleet.run_until(69.0);
+    let machine = fleet.sites[1].machine.as_ref().unwrap();
+    assert_eq!(machine.get_saved_interval(), Some(5));
+}
+
+#[test]
+fn crash_soon_after_a_pause_moves_no_energy_to_the_start_of_the_pause() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(17.5);
+    let (pool, machine) = (fleet.pool.take(), fleet.sites[1].machine.take());
+    fleet.run_until(34.5);
+    (fleet.sites[1].machine, fleet.sites[1].rate_wh) = (machine, 0);
+    fleet.start_sessions(NodeId(1));
+    fleet.run_until(35.5);
+    fleet.sites[1].rate_wh = 100;
+    fleet.run_until(38.5);
+    fleet.sites[1].rate_wh = 0;
+    fleet.start_site(1);
+    fleet.resume_gateway(pool);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    assert_eq!(fleet.sites[1].list_billed_wh()[1..4], [800, 0, 300]);
+}
