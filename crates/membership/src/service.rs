@@ -21,6 +21,7 @@ const LINK_DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 struct SharedSiteState {
     is_drained: bool,
     is_active: bool,
+    is_meter_frozen: bool,
     saved_interval: Option<u64>,
     watchdog_timeout_s: Option<u16>,
     refresh_period_ds: u8,
@@ -43,6 +44,11 @@ impl SiteStateHandle {
     /// Sets whether the battery may deliver power, which it does unless a current reading shows it idle.
     pub fn set_active(&self, is_active: bool) {
         self.lock_state().is_active = is_active;
+    }
+
+    /// Sets whether the site discards its battery's readings, which then count as missing.
+    pub fn set_meter_frozen(&self, is_meter_frozen: bool) {
+        self.lock_state().is_meter_frozen = is_meter_frozen;
     }
 
     /// Sets the newest interval that the site has saved on all of its links.
@@ -282,7 +288,11 @@ impl Service for MembershipService {
                 }
             }
             ServiceEvent::Round(report) => self.handle_round(now, report),
-            ServiceEvent::Battery(reading) => self.state.handle_poll(reading.is_some()),
+            ServiceEvent::Battery(reading) => {
+                let is_meter_frozen = self.shared_state.lock_state().is_meter_frozen;
+                self.state
+                    .handle_poll(reading.is_some() && !is_meter_frozen);
+            }
             ServiceEvent::ManifestChanged(manifest) => {
                 self.neighbors
                     .retain(|peer, _| manifest.neighbors.iter().any(|member| member.id == *peer));
@@ -324,5 +334,23 @@ impl Service for MembershipService {
                     .filter_map(|census| census.forward_at),
             )
             .min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_types::BatteryReading;
+
+    #[test]
+    fn site_with_a_frozen_meter_may_deliver_unmetered_power() {
+        let mut service = MembershipService::new(NodeId(0));
+        for expected in [false, true, false] {
+            service.get_state_handle().set_meter_frozen(expected);
+            let event = ServiceEvent::Battery(Some(BatteryReading::default()));
+            service.handle_event(Instant(0), &event);
+            let (state, _) = service.state.get_state();
+            assert_eq!(state.may_deliver_unmetered_power(), expected);
+        }
     }
 }

@@ -20,6 +20,7 @@ use nexbridge_node::{
     Runtime, RuntimeOptions, build_background_executor, lock_data_directory, read_clock,
 };
 use nexbridge_protocol::PlaintextTap;
+use nexbridge_types::inverter::{BatteryCondition, Cause};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -124,6 +125,8 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     runtime.set_battery_observer(move |now, node, status| {
         let condition = get_device(node).get_condition(now);
         watchdog_state.set_active(status.resumes_own_control || !get_device(node).is_idle(now));
+        let cause = Cause::FrozenMeter;
+        watchdog_state.set_meter_frozen(condition == BatteryCondition::OutOfService { cause });
         let stop_time = get_device(node).get_stop_time();
         watchdog_timeout = compute_watchdog_timeout(watchdog_timeout, condition, status, stop_time);
         watchdog_state.set_watchdog_timeout(watchdog_timeout);

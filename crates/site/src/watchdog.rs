@@ -16,7 +16,10 @@ pub(crate) fn compute_watchdog_timeout(
         BatteryCondition::OutOfService {
             cause: Cause::NotOperating | Cause::IgnoresSetpoint,
         } => None,
-        BatteryCondition::Latched { .. } if status.problem.is_some() => None,
+        BatteryCondition::Latched { .. }
+        | BatteryCondition::OutOfService {
+            cause: Cause::FrozenMeter,
+        } if status.problem.is_some() => None,
         _ if status.problem.is_some() => previous,
         _ => (status.watchdog.filter(|_| !status.resumes_own_control))
             .map(|timeout| timeout.saturating_add(stop_time)),
@@ -41,6 +44,8 @@ mod tests {
             (build_outage(Cause::NotOperating), Some("local"), None),
             (build_outage(Cause::NoReading), Some("silent"), None),
             (in_service, None, Some(3)),
+            (build_outage(Cause::FrozenMeter), None, Some(3)),
+            (build_outage(Cause::FrozenMeter), Some("local"), None),
             (build_outage(Cause::IgnoresSetpoint), None, None),
         ] {
             let status = DeviceStatus {

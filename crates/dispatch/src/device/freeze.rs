@@ -121,10 +121,13 @@ impl FreezeDetector {
             MIN_SHARE * (reading.power.0 as f64).abs() * duration.as_secs_f64() / 3_600.0;
         let expected_percent = 100.0 * expected_wh / capacity.0.max(1) as f64;
         let moved_wh = (compute_net_wh(reading) - compute_net_wh(&run.first)).abs();
-        let moved_percent = (reading.charge.get_percent() - run.first.charge.get_percent()).abs();
+        let decrease_percent = run.first.charge.get_percent() - reading.charge.get_percent();
+        let moved_percent = decrease_percent.abs();
+        // A level that moves against the power confirms nothing. It may be late, so it refutes nothing either.
+        let followed_percent = decrease_percent * reading.power.0.signum() as f64;
         let has_registers = reading.meter_id.source != MeterSource::Integrator;
         let is_confirmed =
-            moved_percent > expected_percent || has_registers && moved_wh > expected_wh;
+            followed_percent > expected_percent || has_registers && moved_wh > expected_wh;
         // A meter that froze before this process started shows no refresh period.
         let is_energy_short = has_registers
             && (self.energy.covers_duration(duration) || !self.has_power_changed)

@@ -285,3 +285,38 @@ fn battery_under_local_control_has_not_stayed_idle() {
         assert_eq!(device.has_stayed_idle(now), time_s == 24, "at {time_s} s");
     }
 }
+
+/// Returns whether 20 s of a constant 400 kW under local control count as frozen. The energy registers stay constant.
+fn detect_freeze_under_local_control(level_percent_per_s: f64) -> bool {
+    let mut device = Device::new(build_parameters(Inverter::IDEAL, 1).nameplate);
+    for time_s in 0..30_i64 {
+        let (earlier_s, later_s) = (time_s.min(9), (time_s - 9).max(0));
+        let reading = BatteryReading {
+            power: Power(if later_s > 0 { 400_000 } else { 100_000 }),
+            discharged_energy: Energy(28 * earlier_s),
+            charge: OffsetCharge::from_percent(50.0 + level_percent_per_s * later_s as f64),
+            meter_id: nexbridge_types::MeterId::from_registers("layout", ""),
+            is_operating: false,
+            is_under_local_control: true,
+            ..BatteryReading::default()
+        };
+        device.handle_reading(Instant(time_s as u64 * 1_000_000), Some(reading));
+    }
+    device.is_power_stale()
+}
+
+#[test]
+fn level_that_moves_against_a_frozen_power_does_not_confirm_it() {
+    assert!(detect_freeze_under_local_control(0.02));
+    assert!(!detect_freeze_under_local_control(-0.02));
+}
+
+/// Late energy registers and a level in whole points give the readings of a meter that has just frozen.
+#[test]
+#[should_panic(expected = "the power is discarded")]
+fn known_issue_constant_power_with_late_registers() {
+    assert!(
+        !detect_freeze_under_local_control(0.0),
+        "the power is discarded"
+    );
+}
