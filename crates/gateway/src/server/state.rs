@@ -193,8 +193,13 @@ impl GatewayState {
         if (self.storage_requests)
             .try_send(StorageRequest::Append(record))
             .is_err()
-            && !self.is_history_failing.swap(true, Ordering::Relaxed)
         {
+            self.report_dropped_record();
+        }
+    }
+
+    pub fn report_dropped_record(&self) {
+        if !self.is_history_failing.swap(true, Ordering::Relaxed) {
             log::error!("the disk is too slow for the history, so records are dropped");
         }
     }

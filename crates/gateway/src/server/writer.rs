@@ -1,13 +1,13 @@
-//! The storage thread, which makes every write, so that no request waits for the disk.
+//! The storage threads, which make every write, so that no request waits for the disk.
 
 use super::history::{HistoryWriter, Record};
 use super::state::{GatewayState, StorageRequest};
 use crate::view::Watermark;
 use anyhow::Result;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, sync_channel};
 
-/// While writes fail, the newest records wait in memory: those of about an hour.
+/// While writes fail or a repair runs, records wait in memory: those of about an hour.
 const MAX_PENDING_RECORD_COUNT: usize = 8_000;
 
 fn open_history(state: &GatewayState) -> Result<HistoryWriter> {
@@ -16,49 +16,93 @@ fn open_history(state: &GatewayState) -> Result<HistoryWriter> {
 
 /// What has been stored. A failed write is repeated with the next request.
 pub(super) struct Writer<'a> {
-    state: &'a GatewayState,
-    history: Option<HistoryWriter>,
-    pending_records: Vec<Record>,
-    watermark: Option<Watermark>,
-    outage_version: u64,
-    previous_error: Option<String>,
+    state_writer: StateWriter<'a>,
+    record_writer: RecordWriter<'a>,
 }
 
 impl<'a> Writer<'a> {
     /// Creates the history, so that it can be read. `process_requests` reports a failure.
     pub fn new(state: &'a GatewayState) -> Self {
         Self {
-            state,
-            history: open_history(state).ok(),
-            pending_records: Vec::new(),
-            watermark: None,
-            outage_version: 0,
-            previous_error: None,
+            state_writer: StateWriter {
+                state,
+                watermark: None,
+                outage_version: 0,
+            },
+            record_writer: RecordWriter {
+                state,
+                history: open_history(state).ok(),
+                pending_records: Vec::new(),
+            },
         }
     }
 
     pub fn process_requests(mut self, requests: Receiver<StorageRequest>) {
+        let state = self.state_writer.state;
+        let (mut state_error, mut history_error) = (None, None);
+        distribute_requests(
+            requests,
+            || log_new_error(self.state_writer.store_state(), &mut state_error),
+            |records| {
+                let outcome = self.record_writer.store_history(records);
+                (state.is_history_failing).store(outcome.is_err(), Ordering::Relaxed);
+                log_new_error(outcome, &mut history_error);
+            },
+            || state.report_dropped_record(),
+        );
+    }
+}
+
+fn log_new_error(outcome: Result<()>, previous_error: &mut Option<String>) {
+    let error = outcome.err().map(|error| format!("{error:#}"));
+    if let Some(message) = error.as_ref().filter(|_| error != *previous_error) {
+        log::error!("{message}");
+    }
+    *previous_error = error;
+}
+
+/// Calls `store_records` on another thread, because a repair of the history can take minutes.
+fn distribute_requests(
+    requests: Receiver<StorageRequest>,
+    mut store_state: impl FnMut(),
+    mut store_records: impl FnMut(Vec<Record>) + Send,
+    report_dropped_record: impl Fn(),
+) {
+    let (record_sender, records) = sync_channel(MAX_PENDING_RECORD_COUNT);
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            while let Ok(first) = records.recv() {
+                store_records([first].into_iter().chain(records.try_iter()).collect());
+            }
+            // The last attempt for the records of a failed write.
+            store_records(Vec::new());
+        });
         let mut is_stopped = false;
         while !is_stopped && let Ok(first) = requests.recv() {
             for request in [first].into_iter().chain(requests.try_iter()) {
                 match request {
-                    StorageRequest::Append(record) => self.pending_records.push(record),
+                    StorageRequest::Append(record) => {
+                        if record_sender.try_send(record).is_err() {
+                            report_dropped_record();
+                        }
+                    }
                     StorageRequest::SaveState => {}
                     StorageRequest::Stop => is_stopped = true,
                 }
             }
-            let state_outcome = self.store_state();
-            let history_outcome = self.store_history();
-            (self.state.is_history_failing).store(history_outcome.is_err(), Ordering::Relaxed);
-            let error =
-                (state_outcome.and(history_outcome).err()).map(|error| format!("{error:#}"));
-            if let Some(message) = error.as_ref().filter(|_| error != self.previous_error) {
-                log::error!("{message}");
-            }
-            self.previous_error = error;
+            store_state();
         }
-    }
+        drop(record_sender);
+    });
+}
 
+struct StateWriter<'a> {
+    state: &'a GatewayState,
+    watermark: Option<Watermark>,
+    outage_version: u64,
+}
+
+impl StateWriter<'_> {
     fn store_state(&mut self) -> Result<()> {
         let (view, storage) = (self.state.lock_view(), &self.state.storage);
         let (watermark, (outages, version)) = (view.get_watermark(), view.get_outages());
@@ -76,8 +120,17 @@ impl<'a> Writer<'a> {
         }
         Ok(())
     }
+}
 
-    fn store_history(&mut self) -> Result<()> {
+struct RecordWriter<'a> {
+    state: &'a GatewayState,
+    history: Option<HistoryWriter>,
+    pending_records: Vec<Record>,
+}
+
+impl RecordWriter<'_> {
+    fn store_history(&mut self, records: Vec<Record>) -> Result<()> {
+        self.pending_records.extend(records);
         let excess_count = self
             .pending_records
             .len()
@@ -91,5 +144,42 @@ impl<'a> Writer<'a> {
         self.pending_records.clear();
         (self.state.unstored_since_us).store(u64::MAX, Ordering::Relaxed);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::mpsc::channel;
+    use std::time::Duration;
+
+    #[test]
+    fn blocked_history_costs_no_record_and_delays_no_state() {
+        const RECORD_COUNT: usize = 3 * crate::server::STORAGE_QUEUE_LENGTH;
+        let (request_sender, requests) = sync_channel(1);
+        let (save_sender, saves) = channel();
+        let (repair_guard, repair_end) = channel::<()>();
+        let mut stored_count = 0;
+        let stored_count_ref = &mut stored_count;
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                for _ in 0..RECORD_COUNT {
+                    let request = StorageRequest::Append(Record::Status(Box::default()));
+                    request_sender.send(request).unwrap();
+                    (saves.recv_timeout(Duration::from_secs(30))).expect("the state is not stored");
+                }
+                drop(repair_guard);
+            });
+            distribute_requests(
+                requests,
+                || _ = save_sender.send(()),
+                move |records| {
+                    _ = repair_end.recv();
+                    *stored_count_ref += records.len();
+                },
+                || panic!("a record is dropped"),
+            );
+        });
+        assert_eq!(stored_count, RECORD_COUNT);
     }
 }

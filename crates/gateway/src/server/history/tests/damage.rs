@@ -136,6 +136,29 @@ fn export_that_meets_a_damaged_middle_page_continues_after_the_repair() {
     assert_eq!(reader.read_scores(1).unwrap()[0].recorded_s, 1_500);
 }
 
+/// SQLite has no checksums, and reads a zeroed row as one with the rowid 0.
+#[test]
+#[should_panic(expected = "rows are missing without a warning")]
+fn known_issue_damaged_sector_within_a_page_raises_the_warning() {
+    let directory = create_history(&build_delivered_seconds(0..1_500));
+    let path = directory.path().join(FILE_NAME);
+    let query = format!("SELECT pgoffset FROM dbstat WHERE {MIDDLE_PAGE_CLAUSE}");
+    let connection = Connection::open(&path).unwrap();
+    let offset: u32 = connection.query_row(&query, [], |row| row.get(0)).unwrap();
+    drop(connection);
+    let mut content = std::fs::read(&path).unwrap();
+    content[offset as usize + 2_048..][..512].fill(0);
+    std::fs::write(&path, content).unwrap();
+    let reader = HistoryReader::new(directory.path());
+    let page = reader.export_page(HistoryTable::Power, &(0..i64::MAX), None);
+    let text = String::from_utf8(page.map(|page| page.0).unwrap_or_default()).unwrap();
+    let row_count = text.lines().filter(|line| line.contains(",3600,")).count();
+    assert!(
+        row_count == 1_500 || reader.repair_state.is_damaged(),
+        "rows are missing without a warning: {row_count} remain"
+    );
+}
+
 /// Makes the copy of a repair fail, as a full disk does.
 fn block_copy(directory: &TempDir) {
     std::fs::create_dir(directory.path().join("history.copy-journal")).unwrap();
