@@ -99,7 +99,7 @@ mod tests {
     #[test]
     fn step_of_a_leaving_site_hides_its_level() {
         for site_count in [8, 9, 11, 12, 13, 16, 50] {
-            for rating_w in [5e5, 7.5e5, 1e6] {
+            for rating_w in [5e5, 7.5e5, 1e6, 1.5e6] {
                 assert_step_hides_level(site_count, rating_w);
             }
         }
