@@ -11,9 +11,12 @@
 **Test.** `frozen_power_that_a_miscalibrated_level_confirms_is_not_billed`, which fails without the fix.
 
 **A second cause.** Seed 4105 was taken for a stuck level. Its trace shows a level that jumps against the power as the power freezes, and so hides part of the count.
-Such a jump now refutes the level, unless the power has reversed in the last 90 s. `frozen_power_that_a_recalibrated_level_confirms_is_not_billed` fails without that. Neither case was run with real processes.
+`frozen_power_that_a_recalibrated_level_confirms_is_not_billed` is expected to fail.
 
-**Open.** 2 of 40,000 seeds still fail, by 4 and 11 kWh. In the one that was traced (`frozen_power_that_a_stuck_level_confirms_is_not_billed`), the level sticks while the power is frozen. Both then show less than the register,
+**Tried and undone.** Letting such a jump refute the level fixed that seed. But a routine correction of 0.08 points then revoked the disputes of a register that counted 1.5 times too fast,
+and billed 69 kWh for 46 (`recalibration_bills_fast_register.py`, by a model tester of the devices).
+
+**Open.** About 1 in 10,000 seeds fails, by 4 to 11 kWh. In `frozen_power_that_a_stuck_level_confirms_is_not_billed`, the level sticks while the power is frozen. Both then show less than the register,
 and agree with it again afterwards. So does a register that counts too fast for that time beside a correct power and level, so no rule bills both exactly. The energy is marked as an estimate.
 
 **Why the check stays.** 0.2.0 bills these seeds exactly, because it never overrules a plausible count. That bug is worse: one wrong scale factor misbills every interval, without a mark.

@@ -97,8 +97,6 @@ pub(super) struct Agreement {
     first_power_w: Option<i64>,
     /// The level's step before the newest reading. A jump must not pass for a coarse step.
     previous_step_wh: Option<i64>,
-    /// The direction of the power, and for how long it has had it.
-    direction: (Option<usize>, u64),
     sums: Sums,
     sums_since_change: Option<Sums>,
 }
@@ -112,7 +110,7 @@ impl Agreement {
         let step_wh = (self.previous_step_wh.replace(limits.level_step_wh))
             .map_or(limits.level_step_wh, |wh| wh.min(limits.level_step_wh));
         let tolerance_wh = (step_wh + limits.get_tolerance_wh()) as f64;
-        let mut is_consistent = !self.detect_recalibration(motion, tolerance_wh);
+        let mut is_consistent = true;
         for sums in std::iter::once(&mut self.sums).chain(&mut self.sums_since_change) {
             sums.add_motion(motion);
             is_consistent &= sums.is_consistent(tolerance_wh, limits);
@@ -141,22 +139,10 @@ impl Agreement {
         }
     }
 
-    /// Whether the level has jumped against the power, although no delay of the level explains that.
-    fn detect_recalibration(&mut self, motion: &Motion, tolerance_wh: f64) -> bool {
-        let (previous_index, duration_ms) = self.direction;
-        let is_unchanged = previous_index == motion.direction_index;
-        let duration_ms = (duration_ms + motion.elapsed_ms) * u64::from(is_unchanged);
-        self.direction = (motion.direction_index, duration_ms);
-        duration_ms > MAX_LEVEL_DELAY_MS
-            && (motion.direction_index)
-                .is_some_and(|index| motion.get_level_wh(index) < -tolerance_wh)
-    }
-
     pub fn restart_comparison(&mut self, is_refuted: bool) {
         *self = Self {
             is_refuted,
             previous_step_wh: self.previous_step_wh,
-            direction: self.direction,
             ..Self::default()
         };
     }
