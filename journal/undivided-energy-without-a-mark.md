@@ -14,4 +14,7 @@ Without them the division cannot be known: a crash at a high power and a stalled
 **Test.** `energy_that_no_failing_disk_has_recorded_is_marked`, `energy_that_a_copied_disk_lacks_is_marked` and `site_with_a_copied_disk_waits_for_a_neighbor_with_its_replicas`
 failed without the fix. `restart_across_an_interval_end_marks_no_estimate` is the guard. With real processes and write-locked ledgers, the statement has the mark only with the fix.
 
+**A regression of the first fix.** The site withheld its own replicas beyond those 15 s, and so after any such pause while a neighbor was absent (`paused_site_stops_replicating.py`, by a model tester of the bills).
+`paused_site_replicates_its_readings_while_a_neighbor_is_absent` failed without that bound.
+
 **Cost.** A crash or a pause at a high power that outlasts its interval gets the mark, and the owner's warning, even if its energy is in the right interval.

@@ -218,7 +218,8 @@ impl SiteSettlement {
             return;
         };
         // After a restart, these readings would pass for the lost ones.
-        if self.account.may_lack_readings()
+        if (self.account.has_lost_readings
+            || self.replica_deadline.is_some() && self.account.may_lack_readings())
             && !self
                 .replicas
                 .has_returned_reading_from(readings[0].interval)

@@ -728,3 +728,23 @@ fn crash_soon_after_a_pause_moves_no_energy_to_the_start_of_the_pause() {
     fleet.assert_billed_once(1);
     assert_eq!(fleet.sites[1].list_billed_wh()[1..4], [800, 0, 300]);
 }
+
+#[test]
+fn paused_site_replicates_its_readings_while_a_neighbor_is_absent() {
+    let mut fleet = Fleet::new();
+    fleet.start_empty_gateway();
+    (0..3).for_each(|index| fleet.start_site(index));
+    fleet.run_until(27.5);
+    let (pool, machine) = (fleet.pool.take(), fleet.sites[1].machine.take());
+    fleet.sites[1].discharged_wh += 1_200;
+    fleet.run_until(36.5);
+    fleet.sites[1].machine = machine;
+    fleet.start_sessions(NodeId(1));
+    fleet.run_until(71.5);
+    fleet.wipe_site(1);
+    fleet.resume_gateway(pool);
+    fleet.run_until(80.0);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    assert_eq!(fleet.sites[1].list_billed_wh()[4..7], [1_000; 3]);
+}
