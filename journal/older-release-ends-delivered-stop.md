@@ -9,3 +9,8 @@
 - **Real processes.** The script passed in 5 of 5 runs, and with `--lead` in 5 of 5.
 - **Cost.** Nodes apply the release until the corrected stop arrives from a gateway. If a gateway without the fleet time accepts the release of a stop from a fast clock,
   an earlier stop that only the fast one had superseded can return, and the operator repeats the release.
+- **Regression.** A model tester of this fix found that a gateway which had been down since an earlier stop revived it against such a release, although all clocks were correct (`returning_gateway_revives_released_stop.py`, which now passes in 2 of 2 runs).
+  The accepting gateway now replaces its statement with the true time, by its boot clock, once it has the fleet time (`returning_gateway_revives_no_stop_that_precedes_a_release_without_the_fleet_time`, which I saw fail).
+  If it restarts before that, or the other gateway returns first, the earlier stop still returns, and the operator repeats the release.
+- **Remains.** That tester also found two stops that are still lost if the links return after the release's date (`older_release_whose_date_has_passed_ends_no_stop_...`):
+  one from the 2 s before that date, and one after the retirement of the release's gateway. No fix was tried.

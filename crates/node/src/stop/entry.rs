@@ -27,6 +27,9 @@ pub enum Claim {
     AcceptedUnder(u64),
 }
 
+/// In a [`Claim::ReleasedAt`], it counts as zero until a claim with the true time replaces it.
+pub const UNKNOWN_RELEASE_TIME: FleetTime = FleetTime(u64::MAX);
+
 /// The kinds of claims of which an entry keeps one, whatever the gateway.
 const SHARED_CLAIM_COUNT: usize = 5;
 
@@ -106,6 +109,7 @@ impl Entry {
         self.endorsements
             .iter()
             .find_map(|other| match other.claim {
+                Claim::ReleasedAt(Reverse(UNKNOWN_RELEASE_TIME)) => Some(FleetTime(0)),
                 Claim::ReleasedAt(Reverse(time)) => Some(time),
                 _ => None,
             })

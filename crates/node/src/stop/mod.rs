@@ -10,7 +10,7 @@ mod register;
 mod tests;
 
 use crate::durable_file::{DurableFile, read_optional_file};
-use entry::{Claim, Entry};
+use entry::{Claim, Entry, UNKNOWN_RELEASE_TIME};
 use nexbridge_protocol::ClockReading;
 use nexbridge_types::stop::KeyHistory;
 use nexbridge_types::{
@@ -54,8 +54,8 @@ struct State {
     /// The newest order that this gateway has accepted, until it has signed its claim. The time is that of
     /// [`Claim::ReleasedAt`].
     accepted_order: Option<(Signed<StopOrder>, Option<FleetTime>)>,
-    /// Whether `accepted_order` is from [`StopHandle::merge_undated_release`].
-    is_accepted_order_undated: bool,
+    /// The newest order of [`StopHandle::merge_undated_release`] and when it was accepted, until the fleet time is known.
+    undated_release: Option<(Signed<StopOrder>, Option<ClockReading>)>,
     /// Whether an input has changed since the service last published the register.
     is_review_due: bool,
     file: DurableFile,
@@ -82,7 +82,6 @@ impl State {
         let is_new = !was_held && is_held(self);
         if is_new || order.value.state.is_stopped {
             self.accepted_order = Some((order.clone(), None));
-            self.is_accepted_order_undated = false;
         }
         if !order.value.state.is_stopped {
             (self.register.undated_stop, self.register.newest_stop) = (None, None);
@@ -105,7 +104,6 @@ impl State {
             }
             Some(time) => (order.value.issued_at.0 > time.0 + MAX_STOP_AGE_MS)
                 .then_some(Claim::ReleasedAt(Reverse(accepted_at))),
-            None if self.is_accepted_order_undated => Some(Claim::ReleasedAt(Reverse(accepted_at))),
             None => return false,
         };
         let mut entry = Entry::from(order.clone());
@@ -115,6 +113,36 @@ impl State {
             self.merge_entries(&[entry]);
         }
         claim.is_some()
+    }
+
+    /// Signs at once that the time of `undated_release` is unknown, and later the true one. Returns whether it has
+    /// signed anything.
+    fn date_release(
+        &mut self,
+        time: Option<FleetTime>,
+        secret: &SecretKey,
+        mut read_clocks: impl FnMut() -> ClockReading,
+    ) -> bool {
+        let Some((release, reading)) = &mut self.undated_release else {
+            return false;
+        };
+        if reading.is_some() && time.is_none() {
+            return false;
+        }
+        let reading = *reading.get_or_insert_with(&mut read_clocks);
+        let mut entry = Entry::from(release.clone());
+        let accepted_at = (time.zip(read_clocks().measure_ms_since(&reading)))
+            .map_or(UNKNOWN_RELEASE_TIME, |(time, age_ms)| {
+                FleetTime(time.0.saturating_sub(age_ms))
+            });
+        entry.endorse_order(
+            Claim::ReleasedAt(Reverse(accepted_at)),
+            secret,
+            &self.parameters,
+        );
+        self.undated_release.take_if(|_| time.is_some());
+        self.merge_entries(&[entry]);
+        true
     }
 
     fn correct_date(&mut self, mut stop: Entry, time: FleetTime, secret: &SecretKey) {
@@ -156,7 +184,7 @@ impl StopHandle {
             key_history: KeyHistory::default(),
             voided_orders: Vec::new(),
             accepted_order: None,
-            is_accepted_order_undated: false,
+            undated_release: None,
             parameters,
             peers: BTreeMap::new(),
             is_review_due: true,
@@ -192,7 +220,7 @@ impl StopHandle {
     pub fn merge_undated_release(&self, release: Signed<StopOrder>) {
         let mut state = self.lock_state();
         if state.submit_order(&release) {
-            state.is_accepted_order_undated = true;
+            (state.accepted_order, state.undated_release) = (None, Some((release, None)));
         }
     }
 
@@ -206,7 +234,8 @@ impl StopHandle {
         mut read_clocks: impl FnMut() -> ClockReading,
     ) -> bool {
         let mut state = self.lock_state();
-        let has_new_claims = state.endorse_accepted_order(established_time, secret);
+        let has_new_claims = state.endorse_accepted_order(established_time, secret)
+            | state.date_release(established_time, secret, &mut read_clocks);
         let register = &mut state.register;
         if let Some((_, reading)) = &mut register.undated_stop {
             reading.get_or_insert_with(&mut read_clocks);

@@ -848,7 +848,7 @@ fn date_stops(mesh: &mut Mesh, indexes: &[usize], time_ms: u64) {
     for _ in 0..2 {
         for &index in indexes.iter().filter(|index| **index != SITE) {
             let (handle, secret) = (&mesh.0[index].service.handle, build_gateway_secret(index));
-            handle.date_stop(Some(FleetTime(time_ms)), &secret, || build_reading(0));
+            handle.date_stop(Some(FleetTime(time_ms)), &secret, || build_reading(time_ms));
         }
         mesh.exchange_messages(indexes);
     }
@@ -951,4 +951,86 @@ fn release_of_a_gateway_majority_outlasts_exactly_a_removal_that_is_published_af
         mesh.connect_hosts(&ALL);
         mesh.assert_stopped(is_stopped);
     }
+}
+
+/// A known issue: release 0.2.0 has accepted the release at 15 s, and signed no claim. It looks like one of 900 s.
+#[test]
+#[should_panic(expected = "left: [false, false, false, false]")]
+fn isolated_stop_outlasts_an_older_release_without_a_claim_whose_future_date_has_passed() {
+    let mut mesh = Mesh::start(&[FIRST]);
+    mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 900, 900_000));
+    mesh.submit_order(&[0], sign_order(&FIRST, true, 20, 20_000));
+    date_stops(&mut mesh, &[0], 20_000);
+    mesh.connect_hosts(&ALL);
+    date_stops(&mut mesh, &ALL, 910_000);
+    mesh.assert_stopped(true);
+}
+
+/// A known issue: the release precedes the removal. Trusting one gateway's claim of that would let it release a stop
+/// with a removed key, through a majority that has missed the removal.
+#[test]
+#[should_panic(expected = "left: [true, true, true, true]")]
+fn release_that_is_dated_ahead_outlasts_its_key_without_most_sites() {
+    let (mut mesh, majority) = (Mesh::start(&[FIRST, SECOND]), [0, 1, SITE]);
+    mesh.submit_order(&ALL, sign_order(&FIRST, true, 900, 900_000));
+    mesh.expire_rounds(&ALL);
+    mesh.0[0].submit_order(sign_order(&SECOND, false, 901, 900_000));
+    date_stops(&mut mesh, &majority, REMOVAL_TIME_MS - 1);
+    mesh.update_manifests(&majority, &[FIRST]);
+    mesh.update_manifests(&[2], &[FIRST]);
+    mesh.connect_hosts(&ALL);
+    mesh.assert_stopped(false);
+}
+
+/// Gateway 0 is down from a stop at 10 s on. Gateway 2 has no fleet time when it releases a later stop at 40 s.
+#[test]
+fn returning_gateway_revives_no_stop_that_precedes_a_release_without_the_fleet_time() {
+    let (mut mesh, others) = (Mesh::start(&[FIRST]), &ALL[1..]);
+    mesh.submit_order(&ALL, sign_order(&FIRST, true, 10, 10_000));
+    date_stops(&mut mesh, &ALL, 10_000);
+    for (is_stopped, time_ms) in [(false, 20_000), (true, 30_000)] {
+        mesh.submit_order(others, sign_order(&FIRST, is_stopped, time_ms, time_ms));
+        date_stops(&mut mesh, others, time_ms);
+    }
+    let handle = mesh.0[2].service.handle.clone();
+    handle.merge_undated_release(sign_order(&FIRST, false, 40_000, 30_000));
+    handle.date_stop(None, &build_gateway_secret(2), || build_reading(40_000));
+    mesh.exchange_messages(others);
+    date_stops(&mut mesh, others, 50_000);
+    mesh.connect_hosts(&ALL);
+    date_stops(&mut mesh, &ALL, 60_000);
+    mesh.assert_stopped(false);
+}
+
+/// Gateway 2 is cut off when it accepts a release at 15 s that is dated at 40 s. The others deliver a later stop.
+fn run_stop_after_future_release(stop_time_ms: u64, is_retired: bool) -> Mesh {
+    let (mut mesh, majority) = (Mesh::start(&[FIRST]), [0, 1, SITE]);
+    mesh.0[2].submit_order(sign_order(&FIRST, false, 40_000, 40_000));
+    date_stops(&mut mesh, &[2], 15_000);
+    mesh.submit_order(
+        &majority,
+        sign_order(&FIRST, true, stop_time_ms, stop_time_ms),
+    );
+    date_stops(&mut mesh, &majority, stop_time_ms);
+    for index in majority.into_iter().filter(|_| is_retired) {
+        let mut state = mesh.0[index].service.handle.lock_state();
+        state.parameters.gateway_keys.truncate(2);
+    }
+    mesh.connect_hosts(&ALL);
+    date_stops(&mut mesh, &ALL, 50_000);
+    mesh
+}
+
+/// A known issue: the stop has almost the release's date, like the one that it has released.
+#[test]
+#[should_panic(expected = "left: [false, false, false, false]")]
+fn older_release_whose_date_has_passed_ends_no_stop_from_just_before_that_date() {
+    run_stop_after_future_release(39_000, false).assert_stopped(true);
+}
+
+/// A known issue: no node can verify the claim of a former gateway.
+#[test]
+#[should_panic(expected = "left: [false, false, false, false]")]
+fn older_release_whose_date_has_passed_ends_no_stop_after_the_retirement_of_its_gateway() {
+    run_stop_after_future_release(20_000, true).assert_stopped(true);
 }
