@@ -7,4 +7,4 @@
 - **Test.** `new_setpoint_needs_its_quorum_while_sequences_are_ahead`, which I saw fail with the check disabled.
 - **Real processes.** The script passed once.
 - **Cost.** Such a setpoint is refused, where its outcome was unknown.
-- **Remains.** A gateway notices its partition only after a few seconds. A stream also adds a step per refused line, and repeats the last (`unaccepted_lines_outrank_no_later_command_while_sequences_are_ahead`).
+- **Remains.** A gateway notices its partition only after a few seconds (`setpoint_in_an_unnoticed_partition_is_refused_while_sequences_are_ahead`). A stream also adds a step per refused line, and repeats the last (`unaccepted_lines_outrank_no_later_command_while_sequences_are_ahead`).

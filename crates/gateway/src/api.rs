@@ -32,6 +32,9 @@ pub struct SetpointRequest {
     /// Whether the operator has chosen a subset of the manifest's gateways. It is not signed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub overrides_gateways: bool,
+    /// When a delayed command was given, for `highest_sequence_time_ms`. It is not signed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub given_at_ms: Option<u64>,
     /// The signer's Ed25519 public key, in hexadecimal.
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
@@ -52,6 +55,7 @@ impl From<&Signed<Setpoint>> for SetpointRequest {
             lifetime_ms: value.lifetime_ms,
             gateway_mask: value.gateways.0,
             overrides_gateways: false,
+            given_at_ms: None,
             operator_key: value.operator_key.0,
             signature: signature.to_bytes(),
         }

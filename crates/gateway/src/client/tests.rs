@@ -608,3 +608,31 @@ fn unaccepted_lines_outrank_no_later_command_while_sequences_are_ahead() {
         "it outranks the next command of another client"
     );
 }
+
+#[test]
+fn backdated_setpoint_exceeds_no_lifetime_limit() {
+    let runtime = Runtime::new().unwrap();
+    let (operator, requests) = start_gateways(&runtime, &[ACCEPT]);
+    let (given_at, _) = receive_slow_status(&operator, 3_600_000, 10);
+    let max_lifetime = crate::view::MAX_LIFETIME;
+    (operator.submit_delayed_setpoint(Power(3), max_lifetime, given_at)).wait_for_all_replies();
+    let lifetime_ms = requests.lock().unwrap()[0].lifetime_ms;
+    assert!(
+        u128::from(lifetime_ms) <= max_lifetime.as_millis(),
+        "lifetime_ms = {lifetime_ms}"
+    );
+}
+
+#[test]
+fn delayed_setpoint_states_when_it_was_given_only_while_sequences_are_ahead() {
+    let runtime = Runtime::new().unwrap();
+    for sequence_lead_ms in [0, 3_600_000] {
+        let (operator, requests) = start_gateways(&runtime, &[ACCEPT]);
+        receive_slow_status(&operator, sequence_lead_ms, 0);
+        let given_at = read_clock() - Duration::from_secs(10);
+        (operator.submit_delayed_setpoint(Power(3), LIFETIME, given_at)).wait_for_all_replies();
+        let stated_ms = requests.lock().unwrap()[0].given_at_ms;
+        let is_exact = stated_ms.map(|time_ms| time_ms.abs_diff(given_at.0 / 1000) <= 2);
+        assert_eq!(is_exact, (sequence_lead_ms > 0).then_some(true));
+    }
+}

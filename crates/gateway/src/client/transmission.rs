@@ -6,7 +6,7 @@ use super::issuer::{
 };
 use super::{ClientError, Endpoint, Outcome, Receipt, send_request, spawn_requests};
 use crate::api::{Acknowledgement, RefusalCode, Status};
-use crate::view::MAX_COMMAND_AGE;
+use crate::view::{MAX_COMMAND_AGE, MAX_LIFETIME};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -269,7 +269,15 @@ impl Transmission {
                 .unwrap_or(previous_sequence.saturating_add(1)),
         };
         (self.receipts).send_modify(|receipt| receipt.sequence = sequence);
-        Ok(issuer.sign_command(issued_at, clock, self.command, sequence))
+        let mut command = self.command;
+        if let (Command::Setpoint { expires_at, .. }, true) = (&mut command, is_backdated) {
+            *expires_at = (*expires_at).min(issued_at + MAX_LIFETIME);
+        }
+        let is_delayed = has_sequence_lead
+            && issued_at > self.origin.given_at + window
+            && !self.receipts.borrow().was_acknowledged;
+        let given_at_ms = is_delayed.then_some(given_at_us / 1000);
+        Ok(issuer.sign_command(issued_at, clock, command, sequence, given_at_ms))
     }
 
     fn sign_by_wall_clock(&self) -> SignedRequest {
@@ -279,7 +287,7 @@ impl Transmission {
         let sequence = advance_sequence(issuer.get_highest_sequence(), 0)
             .max(clock.estimate_time_us(self.origin.given_at));
         (self.receipts).send_modify(|receipt| receipt.sequence = sequence);
-        issuer.sign_command(now, clock, self.command, sequence)
+        issuer.sign_command(now, clock, self.command, sequence, None)
     }
 
     /// Returns the `issued_by` of the last attempt.
@@ -403,7 +411,13 @@ impl Transmission {
         let clock = build_sample(refusal.fleet_time_ms?, &(sent_at..now));
         let sequence = advance_sequence(refusal.highest_sequence?, retry_count)
             .max(clock.estimate_time_us(self.origin.given_at));
-        Some((self.transmitter.lock_issuer()).sign_command(now, clock, Command::Stop, sequence))
+        Some((self.transmitter.lock_issuer()).sign_command(
+            now,
+            clock,
+            Command::Stop,
+            sequence,
+            None,
+        ))
     }
 
     fn record_reply(&self, gateway_index: usize, reply: Result<Acknowledgement, ClientError>) {

@@ -86,7 +86,7 @@ async fn execute_setpoint(
     request: SetpointRequest,
     source: String,
 ) -> Result<Acknowledgement, Refusal> {
-    let is_override = request.overrides_gateways;
+    let (is_override, given_at_ms) = (request.overrides_gateways, request.given_at_ms);
     let signed = Signed::<Setpoint>::from(request);
     let setpoint = signed.value.clone();
     verify_command(&state, &signed, setpoint.fleet_id, setpoint.operator_key)?;
@@ -101,6 +101,11 @@ async fn execute_setpoint(
                 view.check_setpoint_order(now, signed.value.sequence, signed.value.gateways)
             })
             .and_then(|()| view.submit_setpoint(now, node, wall_time, signed))
+            .inspect(|acknowledgement| {
+                if let Some(time_ms) = given_at_ms {
+                    view.backdate_command(acknowledgement.sequence, FleetTime(time_ms));
+                }
+            })
             .map_err(|refusal| view.complete_refusal(now, refusal))
     });
     let mut outcome = submission.await;

@@ -129,9 +129,26 @@ impl Admission {
         }
     }
 
+    pub fn backdate_command(&mut self, sequence: u64, given_at: FleetTime) {
+        if self.newest_command.0 == sequence {
+            self.newest_command.1 = self.newest_command.1.min(Some(given_at));
+            if let Some(watermark) =
+                (self.watermark.as_mut()).filter(|own| own.sequence == sequence)
+            {
+                watermark.given_at = self.newest_command.1;
+            }
+        }
+    }
+
     /// Takes a reading `time` of the fleet clock that replaces `previous_time`. A command that would be dated
-    /// after `time` has the date of the previous clock, and keeps its age.
+    /// after `time` has the date of the previous clock, and keeps its age. A slow clock may have limited
+    /// the date of a stop order, which is therefore recorded again after a step forward.
     pub fn apply_time_step(&mut self, previous_time: FleetTime, time: FleetTime) {
+        if time.0.saturating_sub(previous_time.0) > CONCURRENCY_WINDOW_MS
+            && self.newest_command.0 == self.stop.sequence
+        {
+            self.newest_command = (0, None);
+        }
         if let Some(given_at) = &mut self.newest_command.1
             && *given_at > time
         {

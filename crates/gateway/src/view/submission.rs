@@ -64,6 +64,11 @@ impl FleetView {
         Err(Refusal::new(RefusalCode::Unavailable, message))
     }
 
+    /// Takes the `given_at_ms` of the accepted setpoint with `sequence`.
+    pub fn backdate_command(&mut self, sequence: u64, given_at: FleetTime) {
+        self.admission.backdate_command(sequence, given_at);
+    }
+
     fn has_quorum(&self, now: Instant, voters: GatewaySet) -> bool {
         (self.get_fresh_report(now)).is_some_and(|report| report.gateways.is_majority_of(voters))
     }
@@ -216,6 +221,16 @@ mod tests {
     }
 
     #[test]
+    fn slow_clock_does_not_date_a_release_before_the_setpoints_that_it_follows() {
+        let ((mut view, node), now) = (start_gateway(), Instant(0));
+        for time in [FleetTime(1_000), TIME, TIME] {
+            view.synchronize_node(now, &node, time);
+            view.set_stop_order(now, Some(build_order(false, 900_000)));
+        }
+        assert_eq!(view.admission.get_highest_sequence_time(), Some(TIME));
+    }
+
+    #[test]
     fn gateway_without_the_fleet_time_takes_a_setpoint_only_with_its_quorum() {
         let (mut view, node) = start_gateway();
         let report = RoundReport {
@@ -249,6 +264,37 @@ mod tests {
             let outcome = view.check_setpoint_order(Instant(0), sequence, GatewaySet(mask));
             assert_eq!(outcome.is_ok(), is_accepted, "{sequence}, {mask:b}");
         }
+    }
+
+    /// A known issue: the gateway's links have failed since its newest round.
+    #[test]
+    #[should_panic(expected = "it is accepted")]
+    fn setpoint_in_an_unnoticed_partition_is_refused_while_sequences_are_ahead() {
+        let (mut view, _) = start_gateway();
+        let gateways = GatewaySet(0b111);
+        let report = RoundReport {
+            gateways,
+            ..RoundReport::default()
+        };
+        view.handle_event(Instant(0), &ServiceEvent::Round(report));
+        view.admission.stop.sequence = 900_000_000;
+        let outcome = view.check_setpoint_order(Instant(500_000), 900_003_000, gateways);
+        assert!(outcome.is_err(), "it is accepted");
+    }
+
+    #[test]
+    fn delayed_setpoint_keeps_the_time_at_which_it_was_given() {
+        let (mut view, _) = start_gateway();
+        for sequence in [9_000, 9_001] {
+            let setpoint = build_setpoint(sequence, TIME.0);
+            (view.admission).update_watermark(Some(&setpoint), &view.parameters, TIME);
+            view.backdate_command(9_000, FleetTime(70_000));
+        }
+        view.backdate_command(8_000, FleetTime(1));
+        assert_eq!(
+            view.admission.get_highest_sequence_time(),
+            Some(FleetTime(70_000))
+        );
     }
 
     #[test]
