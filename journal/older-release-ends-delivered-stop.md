@@ -11,6 +11,9 @@
   an earlier stop that only the fast one had superseded can return, and the operator repeats the release.
 - **Regression.** A model tester of this fix found that a gateway which had been down since an earlier stop revived it against such a release, although all clocks were correct (`returning_gateway_revives_released_stop.py`, which now passes in 2 of 2 runs).
   The accepting gateway now replaces its statement with the true time, by its boot clock, once it has the fleet time (`returning_gateway_revives_no_stop_that_precedes_a_release_without_the_fleet_time`, which I saw fail).
-  If it restarts before that, or the other gateway returns first, the earlier stop still returns, and the operator repeats the release.
+  If it restarts before that, or the other gateway returns first, the earlier stop still returns, and the operator repeats the release
+  (`gateway_that_returns_before_a_release_has_its_true_time_revives_no_stop`). The fix stays, because a lost stop is worse.
 - **Remains.** That tester also found two stops that are still lost if the links return after the release's date (`older_release_whose_date_has_passed_ends_no_stop_...`):
-  one from the 2 s before that date, and one after the retirement of the release's gateway. No fix was tried.
+  one from the 2 s before that date, and one after the retirement of the release's gateway. No fix was built.
+  The first stop looks like a fast one whose date has passed, which that release rightly ends; gateways would have to store when they first held each stop.
+  For the second, nodes would need the keys of former gateways. Believing a claim without one would let any site defeat a release.

@@ -983,8 +983,7 @@ fn release_that_is_dated_ahead_outlasts_its_key_without_most_sites() {
 }
 
 /// Gateway 0 is down from a stop at 10 s on. Gateway 2 has no fleet time when it releases a later stop at 40 s.
-#[test]
-fn returning_gateway_revives_no_stop_that_precedes_a_release_without_the_fleet_time() {
+fn run_return_after_undated_release(is_dated_first: bool) -> Mesh {
     let (mut mesh, others) = (Mesh::start(&[FIRST]), &ALL[1..]);
     mesh.submit_order(&ALL, sign_order(&FIRST, true, 10, 10_000));
     date_stops(&mut mesh, &ALL, 10_000);
@@ -996,10 +995,24 @@ fn returning_gateway_revives_no_stop_that_precedes_a_release_without_the_fleet_t
     handle.merge_undated_release(sign_order(&FIRST, false, 40_000, 30_000));
     handle.date_stop(None, &build_gateway_secret(2), || build_reading(40_000));
     mesh.exchange_messages(others);
-    date_stops(&mut mesh, others, 50_000);
+    if is_dated_first {
+        date_stops(&mut mesh, others, 50_000);
+    }
     mesh.connect_hosts(&ALL);
     date_stops(&mut mesh, &ALL, 60_000);
-    mesh.assert_stopped(false);
+    mesh
+}
+
+#[test]
+fn returning_gateway_revives_no_stop_that_precedes_a_release_without_the_fleet_time() {
+    run_return_after_undated_release(true).assert_stopped(false);
+}
+
+/// A known issue: without its true time, the release may be older than the stop.
+#[test]
+#[should_panic(expected = "left: [true, true, true, true]")]
+fn gateway_that_returns_before_a_release_has_its_true_time_revives_no_stop() {
+    run_return_after_undated_release(false).assert_stopped(false);
 }
 
 /// Gateway 2 is cut off when it accepts a release at 15 s that is dated at 40 s. The others deliver a later stop.
