@@ -14,6 +14,7 @@ use nexbridge_types::manifest::Finish;
 fn assert_rule_holds(scenario: &Scenario, seed: u64, name: &str) {
     let options = SimulationOptions {
         seed,
+        is_parallel: scenario.sites.len() > 1_000,
         ..SimulationOptions::default()
     };
     let outcome = Simulation::new(scenario, options).unwrap().finish();
@@ -217,4 +218,18 @@ fn balancing_flow_of_a_large_island_does_not_exceed_the_command() {
 #[should_panic(expected = "saved_in_time")]
 fn site_that_restarts_in_a_battery_outage_saves_in_time() {
     assert_rule_holds_in_campaign(Campaign::Settlement, &[8_500_228], "saved_in_time");
+}
+
+/// A lattice of 3,218 sites is split for 36 s, and a gateway and a fifth of the sites pause.
+#[test]
+#[should_panic(expected = "saved_in_time")]
+fn deep_mesh_of_thousands_saves_in_time_after_faults() {
+    const SEED: u64 = 611_002;
+    const DURATION_S: f64 = 62.0;
+    let mut scenario = generate_random_scenario(Campaign::Large, SEED).unwrap();
+    scenario.settings.duration_s = DURATION_S;
+    scenario.settings.round_trip_ms = 250.0;
+    scenario.faults.retain(|fault| fault.time_s < DURATION_S);
+    scenario.setpoints.retain(|row| row.time_s < DURATION_S);
+    assert_rule_holds(&scenario, SEED, "saved_in_time");
 }
