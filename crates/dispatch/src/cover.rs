@@ -51,7 +51,7 @@ pub(crate) fn compute_reach_time(timing: LeaseTiming, is_fleet_saturated: bool) 
 
 pub(crate) struct SlowInverter {
     /// The rate at which the curve may change, which may be infinite.
-    max_w_per_s: f64,
+    pub max_w_per_s: f64,
     /// The same within the inner band, where the site brakes.
     pub max_in_band_w_per_s: f64,
     /// The time for which the site extrapolates its ramps.

@@ -246,3 +246,38 @@ fn ramp_limited_fleet_on_slow_links_follows_a_falling_command_and_idles_without_
         );
     }
 }
+
+#[test]
+fn idle_ramp_limited_fleet_on_slow_links_offers_both_directions_after_a_large_command() {
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: 8,
+        inverters: InverterPopulation::RampLimited,
+        initial_soc_percent: Some(50.0..=50.0),
+        settings: Settings {
+            round_trip_ms: 320.0,
+            ..Settings::default()
+        },
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    let rating_w: i64 = (scenario.sites.iter())
+        .map(|site| site.nameplate.get_rating().0)
+        .sum();
+    for sign in [-1, 1] {
+        scenario.setpoints = Vec::from_iter([(0.0, sign * rating_w * 3 / 4), (30.0, 0)].map(
+            |(time_s, power_w)| SetpointRow {
+                time_s,
+                power: Power(power_w),
+            },
+        ));
+        let mut simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+        simulation.advance_to(50.0);
+        let status = &simulation.fetch_statuses()[0];
+        for available_w in [status.available_discharge_w, status.available_charge_w] {
+            assert!(
+                available_w.unwrap().abs() > rating_w / 5,
+                "{available_w:?} W of {rating_w} W"
+            );
+        }
+    }
+}

@@ -97,6 +97,15 @@ impl Controller {
             let ramp_duration = request.timing.get_ramp_duration();
             inverter.limit_unassigned_power(&mut self.curve, assigned.0 as f64, ramp_duration);
         }
+        let is_timely = self.ramp_delay.is_zero();
+        // The outer knots of a late site follow the slew limit, which would take minutes to undo an earlier reach.
+        if !is_timely
+            && !is_leaving
+            && self.tracker.has_started()
+            && self.device.get_ramp_rate().is_finite()
+        {
+            [self.curve[0], self.curve[KNOT_COUNT - 1]] = self.unnarrowed_knots;
+        }
         let previous_curve = self.curve;
         let is_continuous = self.is_fleet_active
             && (self.schedule.get_newest_lease(request.continuity_until)).is_some();
@@ -128,6 +137,7 @@ impl Controller {
             _ => self.tracker.restart_curve(&mut self.curve, desired),
         }
         let (limits, mut range) = (range, range);
+        let mut outer_knots = [self.curve[0], self.curve[KNOT_COUNT - 1]];
         if let Some(inverter) = SlowInverter::detect(&self.device) {
             let period = request.timing.period;
             let has_deadline = is_leaving || input.distance.abs() > INNER_BAND_PERCENT;
@@ -140,6 +150,7 @@ impl Controller {
                     has_deadline,
                 );
             }
+            outer_knots = [self.curve[0], self.curve[KNOT_COUNT - 1]];
             if is_continuous && !is_leaving {
                 let is_fleet_saturated = self.get_counted_lease(now).is_some_and(|lease| {
                     let target = lease.get_target(self.command);
@@ -169,20 +180,20 @@ impl Controller {
         self.curve[KNOT_COUNT - 1] = self.curve[KNOT_COUNT - 1].max(0.0);
         // Limits bind at once, and the fleet can call on all of the site's power at once.
         // Against the command only the others' balancing does, which must not move a late site in one ramp.
-        let is_timely = self.ramp_delay.is_zero();
         if !is_leaving && (is_timely || self.command < Power::ZERO) {
-            self.curve[0] = range.lowest;
+            (self.curve[0], outer_knots[0]) = (range.lowest, limits.lowest);
         }
         if !is_leaving && (is_timely || self.command > Power::ZERO) {
-            self.curve[KNOT_COUNT - 1] = range.highest;
+            (self.curve[KNOT_COUNT - 1], outer_knots[1]) = (range.highest, limits.highest);
         }
+        self.unnarrowed_knots = outer_knots.map(|power| limits.clamp(power));
         let mut previous = range.lowest;
         for power in &mut self.curve {
             *power = range.clamp(*power).max(previous);
             previous = *power;
         }
-        if self.retirement.is_some() {
-            self.curve = [0.0; KNOT_COUNT];
+        if let Some(retirement) = self.retirement {
+            self.curve = retirement.build_curve(now).map(|power| limits.clamp(power));
         }
     }
 }

@@ -42,6 +42,8 @@ pub struct Controller {
     renew_at: Instant,
     /// The curve of the previous offer.
     curve: Curve,
+    /// Its first and its last knot, before the reach of a ramp-limited inverter has narrowed them.
+    unnarrowed_knots: [f64; 2],
     offered_at: Instant,
     balancing_since: Instant,
     /// False until the first setpoint. An idle fleet delivers nothing.
@@ -87,6 +89,7 @@ impl Controller {
             write_at: Instant::default(),
             renew_at: Instant::default(),
             curve: [0.0; KNOT_COUNT],
+            unnarrowed_knots: [0.0; 2],
             offered_at: Instant::default(),
             balancing_since: Instant::default(),
             is_fleet_active: false,

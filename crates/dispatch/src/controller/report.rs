@@ -236,6 +236,39 @@ mod tests {
         assert!((400_000..=525_000).contains(&power_w), "{power_w} W");
     }
 
+    #[test]
+    fn retiring_site_withdraws_its_offer_at_half_of_its_ramp_limit() {
+        let mut controller = Controller::new(NAMEPLATE);
+        controller.handle_setpoint(Instant(0));
+        for step in 0..=40 {
+            let (now, metered_w) = (Instant(step * 500_000), controller.assigned.0);
+            grant_lease(&mut controller, now, 100_000, true);
+            read_and_write(&mut controller, now, metered_w);
+        }
+        let profile = crate::meter::tests::build_profile(0.0, Some(10_000.0));
+        controller.device.set_profile(profile);
+        let nameplate = Nameplate {
+            capacity: NAMEPLATE.capacity,
+            ..Nameplate::default()
+        };
+        controller.begin_retirement(Instant(20_000_000), nameplate);
+        for step in 41..=84 {
+            let reading = BatteryReading {
+                charge: OffsetCharge::from_percent(50.0),
+                power: controller.assigned,
+                ..BatteryReading::default()
+            };
+            let (offer, _) = run_epochs(&mut controller, step..step + 1, reading);
+            let expected_w = (100_000 - 2_500 * (step as i32 - 40)).max(0);
+            let [lowest_w, center_w] = [0, CENTER_KNOT].map(|knot| offer.lanes[knot]);
+            assert!(
+                lowest_w == 0 && (center_w - expected_w).abs() <= 1,
+                "{lowest_w} and {center_w} W, expected 0 and {expected_w} W"
+            );
+        }
+        assert_eq!(controller.device.get_nameplate(), &nameplate);
+    }
+
     /// Returns the report of a site with a delay of 1.5 s whose share rises by 20 kW/s, whatever the command is.
     fn report_slow_handover(new_command: Power) -> f64 {
         let mut controller = Controller::new(NAMEPLATE);
