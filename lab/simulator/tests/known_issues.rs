@@ -80,6 +80,16 @@ fn field_inverters_stay_within_the_commands_after_faults() {
 
 #[test]
 #[should_panic(expected = "no_swing")]
+fn field_inverters_stay_within_the_commands_without_faults() {
+    let mut scenario = generate_random_scenario(Campaign::Inverters, 12_100_703).unwrap();
+    scenario.faults.clear();
+    for seed in 12_100_703..12_100_711 {
+        assert_rule_holds(&scenario, seed, "no_swing");
+    }
+}
+
+#[test]
+#[should_panic(expected = "no_swing")]
 fn ideal_inverters_stay_within_the_commands_after_faults() {
     assert_rule_holds_in_campaign(
         Campaign::General,
@@ -136,6 +146,16 @@ fn balancing_ramps_on_slow_links_stay_within_the_tolerance() {
     assert_rule_holds_in_campaign(
         Campaign::General,
         &[12_001_213, 12_001_400],
+        "power_tolerance",
+    );
+}
+
+#[test]
+#[should_panic(expected = "power_tolerance")]
+fn sites_return_to_a_saturated_fleet_in_time_after_most_have_lost_their_disks() {
+    assert_rule_holds_in_campaign(
+        Campaign::General,
+        &[12_002_290, 12_002_023],
         "power_tolerance",
     );
 }
