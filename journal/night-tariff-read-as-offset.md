@@ -11,3 +11,7 @@
 Another model tester found a regression of this fix: `18:00-00:00` followed by `00:00-00:00` passed as offsets, because a period of 24 hours ended at its own start. It now ends a day later.
 The new rows of `doubtful_rows_are_refused_with_their_cause` failed without that, and `whole_day_period_moves_prices.py` passes with it. `row_that_cannot_be_a_period_shows_that_the_file_has_offsets`
 had two rows that are also consecutive periods, and now has a third that is none.
+
+A third tester read that `22:00-06:00` and the next day's `00:00-06:00` end together, and so passed as offsets. Periods may overlap, so the values of the rows no longer count: such a row is an offset only
+if `--time-zone` has that offset, or another row has a format that no period has. Two more rows of `doubtful_rows_are_refused_with_their_cause` show it; the test failed without the change. The third row of
+`row_that_cannot_be_a_period_shows_that_the_file_has_offsets` now has a `T`. Both testers' scripts pass. The cost grows: an hourly list like `2027-01-11 13:00-05:00` needs a `T`, seconds or its `--time-zone` too, and the refusal says so.

@@ -303,6 +303,16 @@ mod tests {
                 "may be a period",
             ),
             (
+                "2027-01-12 22:00-06:00,5\n2027-01-13 00:00-06:00,6",
+                false,
+                "may be a period",
+            ),
+            (
+                "2027-01-12 22:00-06:00,5\n2027-01-13 00:00-06:00,6",
+                true,
+                "may be a period",
+            ),
+            (
                 "2027-10-31 06:00-12:00,5\n2027-10-31 22:00-06:00,6",
                 false,
                 "line 2",
@@ -411,8 +421,19 @@ mod tests {
     }
 
     #[test]
+    fn matching_time_zone_shows_that_a_row_has_an_offset() {
+        let zone = TimeZone::posix("EST5").unwrap();
+        let text = "2027-01-12 04:00-05:00";
+        let conventions = Conventions::from_texts(&[text.to_owned()]);
+        let parse = |zone| StartTime::parse_with_format(text, zone, conventions);
+        assert!(parse(None).is_err_and(|reason| reason.contains("--time-zone")));
+        let expected = StartTime::parse("2027-01-12T09:00Z", None).unwrap();
+        assert_eq!(parse(Some(&zone)).unwrap().earlier, expected.earlier);
+    }
+
+    #[test]
     fn row_that_cannot_be_a_period_shows_that_the_file_has_offsets() {
-        let text = "start_time,price_per_mwh\n2027-10-31 04:00-05:00,1\n2027-10-31 05:00-05:00,2\n2027-10-31 06:00-05:00,3\n";
+        let text = "start_time,price_per_mwh\n2027-10-31 04:00-05:00,1\n2027-10-31 05:00-05:00,2\n2027-10-31T06:00-05:00,3\n";
         let expected = vec![(36, Some(1_000)), (40, Some(2_000)), (44, Some(3_000))];
         assert_eq!(read_changes(text, false), Ok(expected));
     }

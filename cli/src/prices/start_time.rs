@@ -7,7 +7,6 @@ use jiff::tz::{Offset, TimeZone};
 use nexbridge_gateway::quantity::find_named_zone;
 use nexbridge_settlement::{Interval, Schedule};
 use nexbridge_types::FleetTime;
-use std::collections::BTreeMap;
 
 /// No time zone is further west.
 const MIN_OFFSET_S: i32 = -12 * 3600;
@@ -53,7 +52,7 @@ enum Suffix {
     Offset,
     PeriodEnd,
     /// Has the start and the end that it would have as a period.
-    Ambiguous([DateTime; 2]),
+    Ambiguous([Time; 2]),
 }
 
 /// Returns `None` unless `text` ends like a negative UTC offset.
@@ -72,28 +71,14 @@ fn classify_suffix(text: &str, zone: Option<&TimeZone>) -> Option<Suffix> {
     let has_period_format = (start_text.rsplit_once(' '))
         .is_some_and(|(_, time_text)| time_text.len() == end_text.len());
     if has_period_format && zone.is_none_or(|zone| zone.to_offset(timestamp) != offset) {
-        let date = pieces.date();
-        let end_date = if end <= start {
-            date.tomorrow().ok()?
-        } else {
-            date
-        };
-        return Some(Suffix::Ambiguous([
-            date.to_datetime(start),
-            end_date.to_datetime(end),
-        ]));
+        return Some(Suffix::Ambiguous([start, end]));
     }
     Some(Suffix::Offset)
 }
 
-/// Whether some text cannot be a period, by its format or because another one would end with it.
+/// Whether some text has a format that no period has. The values show nothing, because periods may overlap.
 fn has_negative_offsets(texts: &[String]) -> bool {
-    let mut starts = BTreeMap::new();
-    texts.iter().any(|text| match classify_suffix(text, None) {
-        Some(Suffix::Offset) => true,
-        Some(Suffix::Ambiguous([start, end])) => *starts.entry(end).or_insert(start) != start,
-        Some(Suffix::PeriodEnd) | None => false,
-    })
+    (texts.iter()).any(|text| classify_suffix(text, None) == Some(Suffix::Offset))
 }
 
 /// What the unambiguous times of a file show about its other times.
@@ -124,7 +109,7 @@ impl StartTime {
         let mut conventions = Conventions::from_texts(&[text.to_owned()]);
         // No other row can show that `13:00-05:00` is no period, and an argument names one time.
         if let (Some(Suffix::Ambiguous([start, end])), None) = (classify_suffix(text, zone), zone) {
-            conventions.has_offsets = end.time() <= start.time() && end.time() != Time::MIN;
+            conventions.has_offsets = end <= start && end != Time::MIN;
         }
         Self::parse_with_format(text, zone, conventions)
     }
@@ -139,7 +124,7 @@ impl StartTime {
             || matches!(suffix, Some(Suffix::Ambiguous(_))) && !conventions.has_offsets
         {
             return Err(
-                "may be a period instead of a time with a UTC offset; remove the period's end, or put a T between the date and the time",
+                "may be a period instead of a time with a UTC offset; remove the period's end, put a T between the date and the time, or pass the --time-zone that has this offset",
             );
         }
         let named_zone = find_named_zone(text)?;
