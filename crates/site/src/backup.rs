@@ -95,6 +95,8 @@ pub(crate) fn transfer_to_directory_owner(path: &Path) -> Result<()> {
 
 /// Creates `path` and its missing ancestors for the owner of the first existing one.
 fn create_data_directory(path: &Path) -> Result<()> {
+    // `mkdir` fails on a missing directory if `path` ends with `/.`.
+    let path = path.components().as_path();
     let missing_paths = (path.ancestors())
         .take_while(|ancestor| !ancestor.as_os_str().is_empty() && !ancestor.exists());
     for missing_path in Vec::from_iter(missing_paths).into_iter().rev() {
@@ -257,6 +259,14 @@ mod tests {
         for path in paths {
             assert_eq!(path.metadata().unwrap().uid(), expected_uid, "{path:?}");
         }
+    }
+
+    #[test]
+    fn restore_creates_a_data_directory_whose_path_ends_with_a_dot() {
+        let [backup, parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        std::fs::copy(FIXTURE_PATH, backup.path().join(LEDGER_FILE_NAME)).unwrap();
+        restore_site(backup.path(), &parent.path().join("site/data/.")).unwrap();
+        LedgerReader::open(&parent.path().join("site/data")).unwrap();
     }
 
     #[test]
