@@ -71,3 +71,5 @@ If the opening receipt differs from the recovered records, `ledger verify` and t
 The copies open only with the key that the site had at the upgrade. The copies that a site held for its neighbors are not restored.
 
 On real processes, `restore_backup_across_upgrade.py` with the 0.1.0 binary gives the same six final amounts before and after the disk loss.
+
+A model tester found that a site with a new key was advised to wait for copies that it cannot open. The advice now names the key that it needs.

@@ -113,7 +113,7 @@ pub fn find_migration_problem(
             "the opening receipt was filed without some records of release 0.1.0, whose balance only `ledger sign` states",
         ),
         MigrationState::Incomplete => Some(
-            "the records of release 0.1.0 do not end where the opening receipt starts; run the site until its neighbors have returned them, or restore a later backup",
+            "the records of release 0.1.0 do not end where the opening receipt starts; restore a later backup, or run the site until its neighbors have returned them, which needs the key that it had at the upgrade",
         ),
     })
 }

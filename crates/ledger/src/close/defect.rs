@@ -45,6 +45,10 @@ pub(super) enum Defect {
     )]
     UnconfirmedV1Records,
     #[error(
+        "has migrated without its newest ledger of release 0.1.0, and its recovered records end before those of other sites; --accept bills it no share of the time between"
+    )]
+    UnknownV1Share,
+    #[error(
         "has computed its position with a weight of {0} kWh, which is not its enrolled one; --accept pays it anyway"
     )]
     WrongWeight(u32),
@@ -73,6 +77,7 @@ impl Defect {
             Self::Missing | Self::MissingV1Records => Status::Missing,
             Self::LinkMismatch
             | Self::UnconfirmedV1Records
+            | Self::UnknownV1Share
             | Self::WrongWeight(_)
             | Self::LostReceipts(_)
             | Self::Contradicted => Status::Disputed,

@@ -3,9 +3,10 @@
 use super::CloseOptions;
 use super::files::read_statement_file;
 use crate::keys::FleetKeys;
+use crate::migration::MigrationState;
 use crate::selection::Selection;
 use crate::supplement::{LedgerEnd, MigrationStatement, Supplement, UnfiledSpan};
-use crate::v1::MonthlyStatement;
+use crate::v1::{LinkEnd, MonthlyStatement};
 use nexbridge_settlement::{
     AcknowledgedReceipt, Acknowledgement, Amount, Certified, ChainStart, Commitment, Header,
     Interval, LinkRecord, Opening, Period, Sequence,
@@ -99,6 +100,16 @@ fn insert_highest<K: Ord, V, R: Ord>(
     {
         map.insert(key, value);
     }
+}
+
+/// Ranks confirmed records first, then the longer chains, then a ledger that has more than its opening receipt.
+fn rank_migration(migration: &MigrationStatement) -> (bool, u64, bool) {
+    let intervals = (migration.link_ends.values()).filter_map(LinkEnd::get_newest_interval);
+    (
+        migration.records.is_some(),
+        intervals.map(|interval| u64::from(interval) + 1).sum(),
+        matches!(migration.state, MigrationState::Omitted(_)),
+    )
 }
 
 impl<'a> Evidence<'a> {
@@ -339,9 +350,7 @@ impl<'a> Evidence<'a> {
                 .map(|opening| (site, opening.value.period)),
         );
         if let Some(migration) = supplement.migration {
-            insert_highest(&mut self.migrations, site, migration, |migration| {
-                migration.records.is_some()
-            });
+            insert_highest(&mut self.migrations, site, migration, rank_migration);
         }
         if let Some(end) = supplement.end {
             self.add_next_interval(site, end.acknowledgement.value.next_interval);

@@ -5,9 +5,9 @@ use super::Evidence;
 use super::defect::Defect;
 use crate::migration::MigrationState;
 use crate::money::PICOS_PER_NANO;
-use crate::v1::MonthlyStatement;
+use crate::v1::{LinkEnd, MonthlyStatement};
 use nexbridge_fleet::build::FIRST_REVISION;
-use nexbridge_settlement::Amount;
+use nexbridge_settlement::{Amount, Interval};
 use nexbridge_types::manifest::RevisionKind;
 use nexbridge_types::{Manifest, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +20,8 @@ pub(super) struct V1Records<'a> {
     pub mismatched_sites: BTreeSet<NodeId>,
     /// Their ledgers lack a record that the neighbor has saved, even as a pending one.
     outdated_sites: BTreeSet<NodeId>,
+    /// The newest interval that any migrated site has saved.
+    last_saved_interval: Option<Interval>,
 }
 
 impl<'a> V1Records<'a> {
@@ -51,15 +53,16 @@ impl<'a> V1Records<'a> {
             for (&peer, end) in &migration.link_ends {
                 let other = (evidence.migrations.get(&NodeId(peer)))
                     .and_then(|other| other.link_ends.get(&site.0));
-                if end.saved_interval
-                    > other.and_then(|other| other.saved_interval.max(other.pending_interval))
-                {
+                if end.saved_interval > other.and_then(LinkEnd::get_newest_interval) {
                     outdated_sites.insert(NodeId(peer));
                 }
             }
         }
+        let link_ends =
+            (evidence.migrations.values()).flat_map(|migration| migration.link_ends.values());
         Self {
             outdated_sites,
+            last_saved_interval: link_ends.filter_map(|end| end.saved_interval).max(),
             statements,
             mirrored_picos,
             mismatched_sites,
@@ -118,10 +121,8 @@ impl<'a> V1Records<'a> {
             energy_mwh: 0,
             money_picos,
         };
-        let state = evidence
-            .migrations
-            .get(&site)
-            .map(|migration| migration.state);
+        let migration = evidence.migrations.get(&site);
+        let state = migration.map(|migration| migration.state);
         let Some(statement) = self.statements.get(&site) else {
             let mirrored_picos = self.mirrored_picos.get(&site).copied();
             let has_all_neighbors = || {
@@ -138,7 +139,17 @@ impl<'a> V1Records<'a> {
         };
         let is_mismatched = self.mismatched_sites.contains(&site);
         let is_current = is_accepted || !self.outdated_sites.contains(&site);
+        let link_ends = migration
+            .into_iter()
+            .flat_map(|migration| migration.link_ends.values());
+        let newest_interval = link_ends.filter_map(LinkEnd::get_newest_interval).max();
         let omitted = match state {
+            // A site that was cut off has accrued a share of which no neighbor holds a copy.
+            Some(MigrationState::Omitted(_))
+                if !is_accepted && newest_interval < self.last_saved_interval =>
+            {
+                return Err(Defect::UnknownV1Share);
+            }
             // A record that is pending here and saved at the neighbor is in this site's opening balance.
             Some(MigrationState::Complete) if is_current => Amount::ZERO,
             Some(MigrationState::Omitted(amount)) if is_current => amount,

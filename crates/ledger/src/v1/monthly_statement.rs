@@ -41,6 +41,12 @@ pub struct LinkEnd {
     pub pending_interval: Option<Interval>,
 }
 
+impl LinkEnd {
+    pub(crate) fn get_newest_interval(&self) -> Option<Interval> {
+        self.saved_interval.max(self.pending_interval)
+    }
+}
+
 impl Signable for MonthlyStatement {
     const DOMAIN: &'static str = "nexbridge monthly statement v1\0";
 }

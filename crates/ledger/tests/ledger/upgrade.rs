@@ -15,11 +15,11 @@ use nexbridge_fleet::{FleetDirectory, read_secret_key};
 use nexbridge_ledger::close::{CloseError, CloseOptions, Closing, Evidence, Status, close_month};
 use nexbridge_ledger::member_statement::{SignError, sign_month};
 use nexbridge_ledger::migration::find_migration_problem;
-use nexbridge_ledger::supplement::UnfiledDetail;
+use nexbridge_ledger::supplement::{MigrationStatement, Supplement, UnfiledDetail};
 use nexbridge_ledger::v1::MonthlyStatement;
 use nexbridge_ledger::{
     Cents, FleetKeys, LEDGER_FILE_NAME, LedgerReader, LedgerWriter, Owner, Selection,
-    back_up_ledger,
+    back_up_ledger, restore_ledger,
 };
 use nexbridge_settlement::{MaskedCharge, Price, Statement};
 use nexbridge_types::manifest::FormerMember;
@@ -130,12 +130,18 @@ impl Upgrade {
     }
 
     fn sign_again(&self, site: u32) -> PathBuf {
-        let (reader, secret) = (
-            self.books.write_ledger(site, Vec::new()),
-            self.books.get_secret(site),
-        );
+        self.books.write_ledger(site, Vec::new());
+        self.sign_with_edit(site, |_| {})
+    }
+
+    /// Signs the site's ledger, after `edit` has changed its supplement.
+    fn sign_with_edit(&self, site: u32, edit: impl FnOnce(&mut Supplement)) -> PathBuf {
+        let reader = LedgerReader::open(&self.books.get_data_path(site)).unwrap();
+        let secret = self.books.get_secret(site);
         let signed = sign_month(&reader, get_month(), secret, UnfiledDetail::Total).unwrap();
-        write_statement(&self.books, &signed.v2.unwrap())
+        let mut statement = signed.v2.unwrap().value;
+        edit(statement.supplement.as_mut().unwrap());
+        write_statement(&self.books, &Signed::new(statement, secret))
     }
 
     fn sign_ledgers(&self, sites: &[u32]) -> Vec<PathBuf> {
@@ -224,13 +230,108 @@ fn backup_from_before_the_last_old_record_is_not_paid_as_complete() {
     assert_site_1_has_status(&upgrade.close_files(&paths, &options), Status::Disputed);
 }
 
-#[test]
-fn balance_that_a_start_without_the_old_ledger_has_omitted_is_paid() {
-    let upgrade = Upgrade::new(|opening, _| {
+/// Site 1 has filed its opening receipt from an empty data directory.
+fn build_upgrade_with_empty_start() -> Upgrade {
+    Upgrade::new(|opening, _| {
         opening.residual = Default::default();
         opening.last_sample.time.0 += 60_000;
         opening.last_sample.charge = MaskedCharge(1);
+    })
+}
+
+/// Returns the files of all sites, in which the link of sites 2 and 3 has saved an interval after the pending records of site 1.
+fn sign_with_isolated_site_1(upgrade: &Upgrade) -> Vec<PathBuf> {
+    let paths = upgrade.sign_ledgers(&[0, 1, 2, 3, 4]);
+    for (site, peer) in [(2, 3), (3, 2)] {
+        upgrade.sign_with_edit(site, |supplement| {
+            let migration = supplement.migration.as_mut().unwrap();
+            let end = migration.link_ends.get_mut(&peer).unwrap();
+            end.saved_interval = end.saved_interval.map(|interval| interval + 2);
+        });
+    }
+    paths
+}
+
+#[test]
+fn recovered_records_that_end_before_those_of_the_fleet_are_disputed() {
+    let upgrade = build_upgrade_with_empty_start();
+    let paths = sign_with_isolated_site_1(&upgrade);
+    let mut options = build_options();
+    assert_site_1_has_status(&upgrade.close_files(&paths, &options), Status::Disputed);
+    options.accepted_sites.insert(NodeId(1));
+    assert_eq!(
+        upgrade.list_final_cents(&paths, &options),
+        compute_expected_cents()
+    );
+}
+
+#[test]
+fn intact_ledger_of_a_site_that_stopped_before_the_upgrade_is_final() {
+    let upgrade = Upgrade::new(|_, _| {});
+    assert_eq!(
+        upgrade.list_final_cents(&sign_with_isolated_site_1(&upgrade), &build_options()),
+        compute_expected_cents()
+    );
+}
+
+/// The backup has all that the neighbors have. The lost disk had the site's share of a later interval.
+#[test]
+#[should_panic(expected = "the share since the backup is unknown")]
+fn backup_of_an_isolated_site_is_not_paid_as_complete() {
+    let upgrade = Upgrade::new(|_, _| {});
+    let (data_path, backup_path) = (
+        upgrade.root.path().join("fleet/data/1"),
+        upgrade.root.path().join("isolated.sqlite"),
+    );
+    back_up_ledger(&data_path, &backup_path).unwrap();
+    restore_ledger(&backup_path, &data_path).unwrap();
+    let closing = upgrade.close_files(&sign_with_isolated_site_1(&upgrade), &build_options());
+    assert_ne!(
+        closing.lines[1].status,
+        Status::Final,
+        "the share since the backup is unknown"
+    );
+}
+
+#[test]
+fn file_from_after_a_recovery_outranks_an_earlier_one() {
+    let upgrade = Upgrade::new(|opening, backup_opening| *opening = backup_opening);
+    let other_paths = upgrade.sign_ledgers(&[0, 2, 3, 4]);
+    let earlier_path = upgrade.root.path().join("earlier.statement");
+    fs::rename(upgrade.sign_ledger(1, BACKUP_PATH), &earlier_path).unwrap();
+    let later_path = upgrade.sign_with_edit(1, |supplement| {
+        supplement.migration = Some(read_recovered_migration())
     });
+    let list_cents_with = |site_paths: &[&PathBuf]| {
+        let mut paths = other_paths.clone();
+        paths.extend(site_paths.iter().copied().cloned());
+        upgrade.list_final_cents(&paths, &build_options())
+    };
+    let expected = list_cents_with(&[&later_path]);
+    assert_eq!(list_cents_with(&[&later_path, &earlier_path]), expected);
+    assert_eq!(list_cents_with(&[&earlier_path, &later_path]), expected);
+}
+
+/// Returns what site 1 states once it has all its old records, if its opening receipt lacks some.
+fn read_recovered_migration() -> MigrationStatement {
+    let upgrade = build_upgrade_with_empty_start();
+    upgrade.sign_ledgers(&[1]);
+    let reader = LedgerReader::open(&upgrade.books.get_data_path(1)).unwrap();
+    let secret = upgrade.books.get_secret(1);
+    let signed = sign_month(&reader, get_month(), secret, UnfiledDetail::Total).unwrap();
+    signed
+        .v2
+        .unwrap()
+        .value
+        .supplement
+        .unwrap()
+        .migration
+        .unwrap()
+}
+
+#[test]
+fn balance_that_a_start_without_the_old_ledger_has_omitted_is_paid() {
+    let upgrade = build_upgrade_with_empty_start();
     let paths = upgrade.sign_ledgers(&[0, 1, 2, 3, 4]);
     assert_eq!(
         upgrade.list_final_cents(&paths, &build_options()),
