@@ -14,7 +14,7 @@
 `frozen_power_that_a_recalibrated_level_confirms_is_not_billed` is expected to fail.
 
 **Tried and undone.** Letting such a jump refute the level fixed that seed. But a routine correction of 0.08 points then revoked the disputes of a register that counted 1.5 times too fast,
-and billed 69 kWh for 46 (`recalibration_bills_fast_register.py`, by a model tester of the devices).
+and billed 69 kWh for 46 (`recalibration_bills_fast_register.py`, by a model tester of the devices). A larger correction still does that (`correction_of_the_level_keeps_a_fast_register_overruled`).
 
 **Open.** About 1 in 10,000 seeds fails, by 4 to 11 kWh. In `frozen_power_that_a_stuck_level_confirms_is_not_billed`, the level sticks while the power is frozen. Both then show less than the register,
 and agree with it again afterwards. So does a register that counts too fast for that time beside a correct power and level, so no rule bills both exactly. The energy is marked as an estimate.

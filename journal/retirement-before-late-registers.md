@@ -10,4 +10,7 @@
 
 **Test.** `retiring_site_is_final_only_after_its_late_registers_have_counted` failed without the fix. The script passes: it billed 8,940 Wh for 8,932 at a delay of 12 s, and 8,510 for 8,597 at 20 s, both marked as estimates.
 
-**Cost and limits.** Such a site can need more intervals to retire. Registers that stay constant for 3 s and count later, as with a long refresh period, are not awaited.
+**Cost and limits.** Such a site can need more intervals to retire.
+
+**Slow registers.** The same mistake lost the energy since the last refresh of a register that refreshes rarely. The receipt now also waits for the refresh period that the meter has measured,
+at most 5 minutes. `retiring_site_is_final_only_after_its_slow_registers_have_refreshed` fails without that.

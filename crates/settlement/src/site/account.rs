@@ -230,6 +230,14 @@ impl Account {
         newest.is_some_and(|reading| reading.end.meter.id.source != MeterSource::Absent)
     }
 
+    /// Returns how long the energy registers have been seen to withhold a count. It is zero for prompt ones.
+    pub fn get_refresh_period_ms(&self) -> u64 {
+        let newest = (self.recorder.as_ref()).and_then(|recorder| recorder.get_readings().last());
+        newest.map_or(0, |reading| {
+            u64::from(reading.end.meter.refresh_period_s) * 1_000
+        })
+    }
+
     /// Lets a site whose battery has never answered file the share that it owes.
     pub fn start_without_meter(&mut self, time: FleetTime) {
         let mut sample = Sample {

@@ -642,8 +642,9 @@ impl SiteSettlement {
             return;
         };
         // A final receipt leads to the site's removal, after which it can fetch nothing.
+        let end_time = self.schedule.get_end_time(last_interval);
         draft.is_final = is_history_stored
-            && ((self.retirement).is_complete_at(self.schedule.get_end_time(last_interval))
+            && ((self.retirement).is_complete_at(end_time, account.get_refresh_period_ms())
                 || account.has_final_receipt() && self.retirement.is_idle());
         // A final receipt has no links, because the site may be removed before it learns which of them matched.
         if !draft.is_final && self.headers.is_clearing_open(now, last_interval) {

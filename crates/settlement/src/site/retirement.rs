@@ -49,8 +49,10 @@ impl Retirement {
     }
 
     /// Whether no energy follows an interval that ends at `end_time`.
-    pub fn is_complete_at(&self, end_time: FleetTime) -> bool {
-        (self.idle_since).is_some_and(|(time, _)| time.0 + REGISTER_DELAY_MS <= end_time.0)
+    pub fn is_complete_at(&self, end_time: FleetTime, refresh_period_ms: u64) -> bool {
+        (self.idle_since.zip(self.stopped_at)).is_some_and(|((idle_since, _), stopped_at)| {
+            idle_since.0.max(stopped_at.0 + refresh_period_ms) + REGISTER_DELAY_MS <= end_time.0
+        })
     }
 }
 
@@ -81,7 +83,7 @@ mod tests {
             };
             retirement.update(time, &member, Some(&reading));
             assert_eq!(
-                retirement.is_complete_at(time),
+                retirement.is_complete_at(time, 0),
                 time_s >= 93,
                 "at {time_s} s"
             );
@@ -104,7 +106,7 @@ mod tests {
                 );
             }
             assert_eq!(
-                retirement.is_complete_at(FleetTime(3_000)),
+                retirement.is_complete_at(FleetTime(3_000), 0),
                 expected,
                 "offset_w = {offset_w}"
             );

@@ -36,6 +36,7 @@ pub struct Site {
     /// The value of `discharged_wh` at the register's last reset.
     pub reset_wh: i64,
     pub register_delay_s: usize,
+    pub register_period_s: usize,
     /// The value of `discharged_wh` in each second, newest first.
     past_discharged_wh: VecDeque<i64>,
     pub has_zero_registers: bool,
@@ -101,6 +102,7 @@ impl Fleet {
             discharged_wh: INITIAL_WH,
             reset_wh: 0,
             register_delay_s: 0,
+            register_period_s: 1,
             past_discharged_wh: VecDeque::new(),
             has_zero_registers: false,
             is_battery_silent: false,
@@ -346,7 +348,10 @@ impl Fleet {
             let energy_wh = site.rate_wh * i64::from(site.machine.is_some() && !site.is_power_held);
             site.discharged_wh += energy_wh;
             site.past_discharged_wh.push_front(site.discharged_wh);
-            let delayed_wh = site.past_discharged_wh.get(site.register_delay_s);
+            let refresh_age_s = site.past_discharged_wh.len() % site.register_period_s;
+            let delayed_wh = site
+                .past_discharged_wh
+                .get(site.register_delay_s + refresh_age_s);
             let counted_wh = delayed_wh.map_or(INITIAL_WH, |wh| *wh);
             let read_register = |wh| Energy(if site.has_zero_registers { 0 } else { wh });
             let reading = BatteryReading {

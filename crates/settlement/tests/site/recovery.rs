@@ -679,21 +679,35 @@ fn emptied_site_states_its_continuation_after_a_restart() {
     }
 }
 
+fn assert_retirement_bills_all_energy(register_delay_s: usize, register_period_s: usize) {
+    let mut fleet = Fleet::start();
+    fleet.sites[1].register_delay_s = register_delay_s;
+    fleet.sites[1].register_period_s = register_period_s;
+    // The site has seen two refreshes by then.
+    let mut time_s = 55.0 + 2.0 * (register_period_s - 1) as f64;
+    let deadline_s = time_s + 44.0 + register_period_s as f64;
+    fleet.run_until(time_s);
+    fleet.revise_manifest(|manifest| manifest.members[1].is_retiring = true);
+    fleet.sites[1].rate_wh = 0;
+    while !fleet.sites[1].get_last_entry().receipt.value.is_final {
+        time_s += 1.0;
+        assert!(time_s < deadline_s, "site 1 has no final receipt");
+        fleet.run_until(time_s);
+    }
+    fleet.assert_billed_once(1);
+}
+
 #[test]
 fn retiring_site_is_final_only_after_its_late_registers_have_counted() {
     for register_delay_s in [12, 20] {
-        let mut fleet = Fleet::start();
-        fleet.sites[1].register_delay_s = register_delay_s;
-        fleet.run_until(55.0);
-        fleet.revise_manifest(|manifest| manifest.members[1].is_retiring = true);
-        fleet.sites[1].rate_wh = 0;
-        let mut time_s = 55.0;
-        while !fleet.sites[1].get_last_entry().receipt.value.is_final {
-            time_s += 1.0;
-            assert!(time_s < 100.0, "site 1 has no final receipt");
-            fleet.run_until(time_s);
-        }
-        fleet.assert_billed_once(1);
+        assert_retirement_bills_all_energy(register_delay_s, 1);
+    }
+}
+
+#[test]
+fn retiring_site_is_final_only_after_its_slow_registers_have_refreshed() {
+    for register_period_s in [7, 15, 22, 30, 37, 45, 60] {
+        assert_retirement_bills_all_energy(0, register_period_s);
     }
 }
 

@@ -26,6 +26,7 @@ struct Mock {
     step_wh: i64,
     modulus_wh: i64,
     level_step_percent: f64,
+    level_offset_percent: f64,
     is_reversed: bool,
     serial_number: String,
     meter: Option<FreezeFilter>,
@@ -51,6 +52,7 @@ impl Mock {
             step_wh: 1,
             modulus_wh: 1 << 32,
             level_step_percent: 0.01,
+            level_offset_percent: 0.0,
             is_reversed: false,
             serial_number: "first".into(),
             meter: None,
@@ -87,8 +89,9 @@ impl Mock {
             meter_id: MeterId::from_registers("layout", &self.serial_number),
             ..BatteryReading::default()
         };
-        let percent =
-            50.0 + 100.0 * (self.true_wh[1] * 0.93 - self.true_wh[0] / 0.93) / CAPACITY_WH;
+        let percent = 50.0
+            + self.level_offset_percent
+            + 100.0 * (self.true_wh[1] * 0.93 - self.true_wh[0] / 0.93) / CAPACITY_WH;
         let level = (percent / self.level_step_percent).round() * self.level_step_percent;
         let charge = ChargeMask::from_secret(&SecretKey::from_bytes([7; 32]))
             .mask_charge(OffsetCharge::from_percent(level));
@@ -508,6 +511,25 @@ fn register_whose_rate_is_within_the_accuracy_of_the_power_is_billed_by_power() 
     };
     mock.run_for(4_000, 0.5);
     mock.assert_error_below(0.03 * mock.true_wh[0]);
+}
+
+/// A known issue: the correction refutes the level, which withdraws every dispute that is not final.
+#[test]
+#[should_panic(expected = "after the correction")]
+fn correction_of_the_level_keeps_a_fast_register_overruled() {
+    let mut mock = Mock {
+        gains: [1.5, 1.0],
+        ..Mock::new()
+    };
+    mock.run_for(130, 0.5);
+    mock.assert_error_below(0.05 * mock.true_wh[0]);
+    mock.level_offset_percent = 0.5;
+    mock.run_for(60, 0.5);
+    let [error_wh, _] = mock.compute_errors_wh();
+    assert!(
+        error_wh.abs() < 0.05 * mock.true_wh[0],
+        "error_wh = {error_wh} after the correction"
+    );
 }
 
 fn run_small_power_without_counts() -> Mock {
