@@ -14,4 +14,7 @@ had two rows that are also consecutive periods, and now has a third that is none
 
 A third tester read that `22:00-06:00` and the next day's `00:00-06:00` end together, and so passed as offsets. Periods may overlap, so the values of the rows no longer count: such a row is an offset only
 if `--time-zone` has that offset, or another row has a format that no period has. Two more rows of `doubtful_rows_are_refused_with_their_cause` show it; the test failed without the change. The third row of
-`row_that_cannot_be_a_period_shows_that_the_file_has_offsets` now has a `T`. Both testers' scripts pass. The cost grows: an hourly list like `2027-01-11 13:00-05:00` needs a `T`, seconds or its `--time-zone` too, and the refusal says so.
+`row_that_cannot_be_a_period_shows_that_the_file_has_offsets` now has a `T`. Both testers' scripts pass.
+
+That refused hourly lists like `2027-01-11 13:00-05:00`, which 0.2.0 reads, as a model found while checking the changed test. Three starts of one day with the same suffix now show an offset too.
+`hourly_list_with_a_western_offset_needs_no_time_zone` fails without that.

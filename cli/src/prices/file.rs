@@ -313,6 +313,11 @@ mod tests {
                 "may be a period",
             ),
             (
+                "2027-01-12 00:00-06:00,5\n2027-01-12 22:00-06:00,6\n2027-01-13 22:00-06:00,7",
+                false,
+                "may be a period",
+            ),
+            (
                 "2027-10-31 06:00-12:00,5\n2027-10-31 22:00-06:00,6",
                 false,
                 "line 2",
@@ -429,6 +434,13 @@ mod tests {
         assert!(parse(None).is_err_and(|reason| reason.contains("--time-zone")));
         let expected = StartTime::parse("2027-01-12T09:00Z", None).unwrap();
         assert_eq!(parse(Some(&zone)).unwrap().earlier, expected.earlier);
+    }
+
+    #[test]
+    fn hourly_list_with_a_western_offset_needs_no_time_zone() {
+        let text = "start_time,price_per_mwh\n2027-10-31 04:00-05:00,1\n2027-10-31 05:00-05:00,2\n2027-10-31 06:00-05:00,3\n";
+        let expected = vec![(36, Some(1_000)), (40, Some(2_000)), (44, Some(3_000))];
+        assert_eq!(read_changes(text, false), Ok(expected));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use jiff::tz::{Offset, TimeZone};
 use nexbridge_gateway::quantity::find_named_zone;
 use nexbridge_settlement::{Interval, Schedule};
 use nexbridge_types::FleetTime;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// No time zone is further west.
 const MIN_OFFSET_S: i32 = -12 * 3600;
@@ -76,9 +77,19 @@ fn classify_suffix(text: &str, zone: Option<&TimeZone>) -> Option<Suffix> {
     Some(Suffix::Offset)
 }
 
-/// Whether some text has a format that no period has. The values show nothing, because periods may overlap.
+/// Whether some text has a format that no period has, or three starts of one day share their suffix, as in an hourly
+/// list. Two periods can: the one that ends a night, and the one that begins the next.
 fn has_negative_offsets(texts: &[String]) -> bool {
-    (texts.iter()).any(|text| classify_suffix(text, None) == Some(Suffix::Offset))
+    let mut starts: BTreeMap<_, BTreeSet<Time>> = BTreeMap::new();
+    texts.iter().any(|text| match classify_suffix(text, None) {
+        Some(Suffix::Ambiguous([start, end])) => {
+            let date_text = text.rsplit_once(' ').map(|(date_text, _)| date_text);
+            let starts = starts.entry((date_text, end)).or_default();
+            starts.insert(start);
+            starts.len() > 2
+        }
+        suffix => suffix == Some(Suffix::Offset),
+    })
 }
 
 /// What the unambiguous times of a file show about its other times.
