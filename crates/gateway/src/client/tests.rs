@@ -576,6 +576,30 @@ fn delayed_setpoint_outranks_only_an_older_command_that_a_refusal_reports() {
     }
 }
 
+/// The status has a clock that is 60 s slow, and the refusal the fleet time. The setpoint was given 10 s ago.
+#[test]
+fn setpoint_that_a_slow_clock_has_numbered_outranks_only_an_older_command() {
+    const LAG_MS: u64 = 60_000;
+    let runtime = Runtime::new().unwrap();
+    for (highest_age_ms, expected) in [(20_000, Outcome::Delivered), (5_000, Outcome::Refused)] {
+        let given_at = read_clock() - Duration::from_secs(10);
+        let highest_sequence = (read_fleet_time_ms() + LAG_MS - highest_age_ms) * 1000;
+        let handle_request = async move |Json(request): Json<SetpointRequest>| {
+            if request.sequence > highest_sequence {
+                return Ok(Json(build_acknowledgement(request.sequence, true)));
+            }
+            Err(Refusal {
+                fleet_time_ms: Some(read_fleet_time_ms() + LAG_MS),
+                ..build_refusal(RefusalCode::StaleSequence, highest_sequence)
+            })
+        };
+        let router = axum::Router::new().route("/v1/setpoints", post(handle_request));
+        let operator = start_routers_with_status(&runtime, [router].into_iter(), false);
+        let mut submission = operator.submit_delayed_setpoint(Power(3), LIFETIME, given_at);
+        assert_eq!(submission.wait_for_all_replies().get_outcome(), expected);
+    }
+}
+
 /// The first attempt has had no gateway's time, and so no sequence.
 #[test]
 fn first_signed_renewal_outranks_an_older_command_that_a_refusal_reports() {

@@ -302,6 +302,16 @@ mod tests {
         assert_eq!(delay, Duration::ZERO);
     }
 
+    /// A known issue: a tag that falls on a whole second looks like a truncated one.
+    #[test]
+    #[should_panic(expected = "the stall goes unnoticed")]
+    fn stalled_setpoint_on_a_whole_second_shows_its_delay() {
+        let mut estimator = DelayEstimator::default();
+        estimator.measure_delay(Instant(1_000_000), 1_000, Duration::MAX);
+        let delay = estimator.measure_delay(Instant(5_900_000), 5_000, Duration::MAX);
+        assert!(!delay.is_zero(), "the stall goes unnoticed");
+    }
+
     /// A known issue: the first tag after a step back of 3 s has the bytes and the arrival of one that was queued for 3 s.
     #[test]
     #[should_panic(expected = "the step counts as a delay")]

@@ -220,6 +220,19 @@ mod tests {
         }
     }
 
+    /// A known issue: the release was given before the gateway's start, but has the date of its stop.
+    #[test]
+    #[should_panic(expected = "it is dated at the start")]
+    fn restart_does_not_date_a_release_that_is_dated_ahead() {
+        let (mut view, _) = start_gateway();
+        view.restore_stop_order(Instant(0), build_order(false, 900_000), true);
+        let given_at = view.admission.get_highest_sequence_time();
+        assert!(
+            given_at.is_some_and(|time| time < TIME),
+            "it is dated at the start"
+        );
+    }
+
     #[test]
     fn slow_clock_does_not_date_a_release_before_the_setpoints_that_it_follows() {
         let ((mut view, node), now) = (start_gateway(), Instant(0));
