@@ -13,4 +13,5 @@
 **Cost and limits.** Such a site can need more intervals to retire.
 
 **Slow registers.** The same mistake lost the energy since the last refresh of a register that refreshes rarely. The receipt now also waits for the refresh period that the meter has measured,
-at most 5 minutes. `retiring_site_is_final_only_after_its_slow_registers_have_refreshed` fails without that.
+at most 5 minutes. `retiring_site_is_final_only_after_its_slow_registers_have_refreshed` fails without that. On real processes with a period of 60 s,
+it billed 160 to 210 Wh too little before, and exactly afterwards (2 runs each). `fleet retire` then reached its timeout, and had to be repeated.

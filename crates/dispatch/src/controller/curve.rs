@@ -193,7 +193,9 @@ impl Controller {
             previous = *power;
         }
         if let Some(retirement) = self.retirement {
-            self.curve = retirement.build_curve(now).map(|power| limits.clamp(power));
+            self.curve = retirement
+                .build_curve(now, self.assigned)
+                .map(|power| limits.clamp(power));
         }
     }
 }

@@ -236,8 +236,8 @@ mod tests {
         assert!((400_000..=525_000).contains(&power_w), "{power_w} W");
     }
 
-    #[test]
-    fn retiring_site_withdraws_its_offer_at_half_of_its_ramp_limit() {
+    /// Returns a site at 100 kW, with a ramp limit of 10 kW/s, that retires at 20 s, and its new nameplate.
+    fn start_ramp_limited_retirement() -> (Controller, Nameplate) {
         let mut controller = Controller::new(NAMEPLATE);
         controller.handle_setpoint(Instant(0));
         for step in 0..=40 {
@@ -252,6 +252,25 @@ mod tests {
             ..Nameplate::default()
         };
         controller.begin_retirement(Instant(20_000_000), nameplate);
+        (controller, nameplate)
+    }
+
+    #[test]
+    fn retiring_site_offers_no_power_that_a_lower_command_has_taken_from_it() {
+        let (mut controller, _) = start_ramp_limited_retirement();
+        controller.assigned = Power(30_000);
+        let reading = BatteryReading {
+            charge: OffsetCharge::from_percent(50.0),
+            power: controller.assigned,
+            ..BatteryReading::default()
+        };
+        let (offer, _) = run_epochs(&mut controller, 41..42, reading);
+        assert_eq!(offer.lanes[CENTER_KNOT], 30_000);
+    }
+
+    #[test]
+    fn retiring_site_withdraws_its_offer_at_half_of_its_ramp_limit() {
+        let (mut controller, nameplate) = start_ramp_limited_retirement();
         for step in 41..=84 {
             let reading = BatteryReading {
                 charge: OffsetCharge::from_percent(50.0),

@@ -27,12 +27,14 @@ pub(super) struct Retirement {
 
 impl Retirement {
     /// Only an outer knot is 0 W before the ramp's end, so that the site can still idle with its component.
-    pub(super) fn build_curve(&self, now: Instant) -> Curve {
+    /// The site's power cannot rise again, so it offers at most `assigned`.
+    pub(super) fn build_curve(&self, now: Instant, assigned: Power) -> Curve {
         if now >= self.ramp_end {
             return [0.0; KNOT_COUNT];
         }
         let power =
             self.initial_power.0 as f64 * (self.ramp_end - now).div_duration_f64(self.ramp_time);
+        let power = clamp_toward_zero(Power(power.round() as i64), assigned).0 as f64;
         let mut curve = [power; KNOT_COUNT];
         (curve[0], curve[KNOT_COUNT - 1]) = (power.min(0.0), power.max(0.0));
         curve
