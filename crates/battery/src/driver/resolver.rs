@@ -19,11 +19,32 @@ impl Resolver {
     }
 
     /// Returns `None` until a lookup has finished with an address. An attempt at an unreachable address takes
-    /// seconds, so `preferred` wins whenever the name has it.
-    pub fn choose_address(&mut self, preferred: SocketAddr) -> Option<SocketAddr> {
+    /// seconds, so `preferred` wins whenever the name has it. Without `preferred`, the successor of `current` does.
+    pub fn choose_address(
+        &mut self,
+        preferred: Option<SocketAddr>,
+        current: SocketAddr,
+    ) -> Option<SocketAddr> {
         let lookup = self.lookup.take_if(|lookup| lookup.is_finished())?;
         let addresses = lookup.join().ok()?;
-        (addresses.contains(&preferred).then_some(preferred)).or(addresses.first().copied())
+        let mut candidates = addresses.iter().copied();
+        let address = match preferred {
+            Some(preferred) => candidates.find(|address| *address == preferred),
+            None => (candidates.skip_while(|address| *address != current))
+                .find(|address| *address != current),
+        };
+        address.or(addresses.first().copied())
+    }
+}
+
+#[cfg(test)]
+impl Resolver {
+    /// Replaces any lookup with a finished one that returns `addresses`.
+    pub fn complete_lookup(&mut self, addresses: Vec<SocketAddr>) {
+        let lookup = self.lookup.insert(std::thread::spawn(move || addresses));
+        while !lookup.is_finished() {
+            std::thread::yield_now();
+        }
     }
 }
 
@@ -39,12 +60,20 @@ mod tests {
             (vec![other], Some(other)),
             (vec![other, preferred], Some(preferred)),
         ] {
-            let lookup = std::thread::spawn(move || addresses);
-            while !lookup.is_finished() {
-                std::thread::yield_now();
-            }
-            let lookup = Some(lookup);
-            assert_eq!(Resolver { lookup }.choose_address(preferred), expected);
+            let mut resolver = Resolver::default();
+            resolver.complete_lookup(addresses);
+            assert_eq!(resolver.choose_address(Some(preferred), other), expected);
+        }
+    }
+
+    #[test]
+    fn addresses_rotate_without_a_preferred_one() {
+        let addresses = [1, 2, 3].map(|host| SocketAddr::from(([127, 0, 0, host], 502)));
+        for (current_index, expected_index) in [(0, 1), (1, 2), (2, 0)] {
+            let mut resolver = Resolver::default();
+            resolver.complete_lookup(addresses.to_vec());
+            let address = resolver.choose_address(None, addresses[current_index]);
+            assert_eq!(address, Some(addresses[expected_index]));
         }
     }
 }

@@ -64,9 +64,9 @@ enum Stage {
 
 pub(super) struct Session {
     pub address: DeviceAddress,
-    resolver: Resolver,
-    /// That of the latest complete poll, or else the first one.
-    preferred_address: SocketAddr,
+    pub resolver: Resolver,
+    /// That of the latest complete poll.
+    working_address: Option<SocketAddr>,
     connection: Option<(Link, Stage)>,
     pipelining: Pipelining,
     /// The limits and faults of earlier connections.
@@ -98,7 +98,7 @@ pub(super) struct Session {
 impl Session {
     pub fn new(address: DeviceAddress) -> Self {
         Self {
-            preferred_address: address.address,
+            working_address: None,
             address,
             resolver: Resolver::default(),
             connection: None,
@@ -189,7 +189,11 @@ impl Session {
         registration: &(Registry, Token),
     ) -> std::io::Result<()> {
         if self.connection.is_none() && now >= self.reconnect_at {
-            if let Some(address) = self.resolver.choose_address(self.preferred_address) {
+            let current = self.address.address;
+            // The first retries keep an unverified address, because a device's restart may be short.
+            let is_early_retry = self.reconnect_delay < MAX_RECONNECT_DELAY;
+            let preferred = self.working_address.or(is_early_retry.then_some(current));
+            if let Some(address) = self.resolver.choose_address(preferred, current) {
                 self.address.address = address;
             }
             let link = Link::open(self.address.address, self.address.unit_id, self.pipelining)?;
@@ -336,7 +340,7 @@ impl Session {
             device.is_ready = true;
             (self.is_polling, self.polled_at) = (false, now);
             self.failure = None;
-            self.preferred_address = self.address.address;
+            self.working_address = Some(self.address.address);
             self.reconnect_delay = MIN_RECONNECT_DELAY;
         }
         Ok(())

@@ -326,3 +326,18 @@ fn host_is_resolved_again_after_a_failed_connection() {
     moved.connection = None;
     assert!((0..20).any(|_| !bench.collect_readings(1).is_empty()));
 }
+
+#[test]
+fn address_that_has_never_worked_is_replaced_although_its_host_name_has_it() {
+    let mut bench = start_bench();
+    let silent_device = bench::MockDevice::new();
+    let address = silent_device.build_address(bench.driver.battery.address.description.clone());
+    let addresses = vec![address.address, bench.driver.battery.address.address];
+    bench.driver.battery = super::Session::new(address);
+    assert!((0..60).any(|_| {
+        (bench.driver.battery.resolver).complete_lookup(addresses.clone());
+        // The bench skips real time while its device is silent.
+        bench.battery.is_silent = bench.driver.battery.address.address != addresses[1];
+        !bench.collect_readings(1).is_empty()
+    }));
+}
