@@ -180,8 +180,11 @@ impl Roster {
                     self.unreachable.is_none() || self.watchdog_timeouts.contains_key(&site_id)
                 }
             };
-            let uncontrolled_until_ms = may_deliver
-                .then(|| known_until_ms.unwrap_or(self.compute_idle_time_ms(site_id, time)));
+            let idle_time_ms = self.compute_idle_time_ms(site_id, time);
+            // A reachable site's battery can lose its watchdog during the outage, as under local control.
+            let known_until_ms =
+                known_until_ms.filter(|_| !is_reachable || idle_time_ms != NEVER_MS);
+            let uncontrolled_until_ms = may_deliver.then(|| known_until_ms.unwrap_or(idle_time_ms));
             self.uncontrolled.push(UncontrolledSite {
                 id: member.id,
                 rating_w: member.nameplate.get_rating().0,

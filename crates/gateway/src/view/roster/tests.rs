@@ -103,3 +103,25 @@ fn drain_keeps_its_start_while_the_gateway_is_cut_off() {
     }
     assert_eq!(roster.outages[0].since_ms, 10_000);
 }
+
+#[test]
+fn unmetered_site_that_loses_its_watchdog_counts_as_uncontrolled_again() {
+    let manifest = build_manifest(3);
+    let rating_w = manifest.members[2].nameplate.get_rating().0;
+    for state in [Unmetered, UnmeteredDrained] {
+        let mut roster = Roster::default();
+        for (time_ms, timeout_s, expected_w) in [
+            (10_000, Some(2), rating_w),
+            (20_000, Some(2), 0),
+            (30_000, None, rating_w),
+            (90_000, None, rating_w),
+        ] {
+            let mut report = build_report(NodeId(2), state);
+            report.details.as_mut().unwrap().watchdog_timeout_s = timeout_s;
+            let time = FleetTime(time_ms);
+            roster.apply_list(&manifest, &BTreeMap::from([(NodeId(2), report)]), time);
+            let power_w = roster.compute_uncontrolled_power(time, false, |_| false);
+            assert_eq!(power_w, expected_w, "{state:?} at {time_ms} ms");
+        }
+    }
+}
