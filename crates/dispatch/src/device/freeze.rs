@@ -6,7 +6,7 @@
 use nexbridge_types::{BatteryReading, Energy, Instant, MeterSource, Power};
 use std::time::Duration;
 
-use crate::charge_filter::MAX_STEP_PERCENT;
+use crate::charge_filter::{MAX_LEVEL_DELAY, MAX_STEP_PERCENT};
 
 /// Exceeds the longest refresh period of a power register that commissioning accepts.
 const MIN_FREEZE_DURATION: Duration = Duration::from_secs(5);
@@ -120,10 +120,11 @@ impl FreezeDetector {
         let expected_wh =
             MIN_SHARE * (reading.power.0 as f64).abs() * duration.as_secs_f64() / 3_600.0;
         let expected_percent = 100.0 * expected_wh / capacity.0.max(1) as f64;
-        let moved_wh = (compute_net_wh(reading) - compute_net_wh(&run.first)).abs();
+        let net_wh = compute_net_wh(reading) - compute_net_wh(&run.first);
+        let moved_wh = net_wh.abs();
         let decrease_percent = run.first.charge.get_percent() - reading.charge.get_percent();
         let moved_percent = decrease_percent.abs();
-        // A level that moves against the power confirms nothing. It may be late, so it refutes nothing either.
+        // A level that moves against the power confirms nothing. It may be late, so alone it refutes nothing either.
         let followed_percent = decrease_percent * reading.power.0.signum() as f64;
         let has_registers = reading.meter_id.source != MeterSource::Integrator;
         let is_confirmed =
@@ -134,7 +135,15 @@ impl FreezeDetector {
             && moved_wh + (reading.energy_step.0 as f64) < expected_wh;
         let is_charge_short = self.charge.covers_duration(duration)
             && (self.charge.step).is_some_and(|step| moved_percent + step < expected_percent);
-        let is_contradicted = moved_percent + MAX_STEP_PERCENT < expected_percent
+        // Exchanged registers or unmetered charging reverse only one of the two. A delay reverses both, but only
+        // after a change of the power.
+        let is_reversed = has_registers
+            && !reading.is_operating
+            && (run.first.is_operating || duration > MAX_LEVEL_DELAY)
+            && net_wh * (reading.power.0.signum() as f64) < -expected_wh
+            && followed_percent < -MIN_SHARE * expected_percent;
+        let is_contradicted = is_reversed
+            || moved_percent + MAX_STEP_PERCENT < expected_percent
             || !is_confirmed && (is_energy_short || is_charge_short);
         let is_unconfirmed = run.predates_stop && !is_confirmed;
         if is_contradicted && duration >= MIN_FREEZE_DURATION

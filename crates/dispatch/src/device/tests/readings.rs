@@ -320,3 +320,61 @@ fn known_issue_constant_power_with_late_registers() {
         "the power is discarded"
     );
 }
+
+/// Returns the first time in s at which a constant 400 kW counts as frozen, if it still does at 150 s. Local control
+/// starts at `takeover_s`. The energy registers and the level move as for 400 kW times their signs.
+fn measure_freeze_detection(
+    takeover_s: i64,
+    register_sign: Option<i64>,
+    level_sign: f64,
+) -> Option<i64> {
+    let nameplate = build_parameters(Inverter::IDEAL, 1).nameplate;
+    let mut device = Device::new(nameplate);
+    let mut detected_s = None;
+    for time_s in 0..=150_i64 {
+        let energy_wh = 400_000 * time_s / 3_600;
+        let net_wh = register_sign.unwrap_or(1) * energy_wh;
+        let moved_percent = 100.0 * energy_wh as f64 / nameplate.capacity.0 as f64;
+        let reading = BatteryReading {
+            power: Power(400_000),
+            discharged_energy: Energy(net_wh.max(0)),
+            charged_energy: Energy((-net_wh).max(0)),
+            charge: OffsetCharge::from_percent(50.0 - level_sign * moved_percent),
+            meter_id: register_sign.map_or(MeterSource::Integrator.into(), |_| {
+                nexbridge_types::MeterId::from_registers("layout", "")
+            }),
+            is_operating: time_s < takeover_s,
+            is_under_local_control: time_s >= takeover_s,
+            ..BatteryReading::default()
+        };
+        device.handle_reading(Instant(time_s as u64 * 1_000_000), Some(reading));
+        detected_s = detected_s.or(device.is_power_stale().then_some(time_s));
+    }
+    assert_eq!(device.is_power_stale(), detected_s.is_some());
+    detected_s
+}
+
+#[test]
+fn opposite_registers_and_level_refute_a_power_under_local_control() {
+    assert_eq!(measure_freeze_detection(1, Some(-1), -1.0), Some(5));
+    // A power that is new under local control may precede late registers and a late level.
+    assert_eq!(measure_freeze_detection(0, Some(-1), -1.0), Some(91));
+}
+
+#[test]
+fn exchanged_registers_or_unmetered_charging_alone_refute_no_power() {
+    for takeover_s in [0, 1] {
+        assert_eq!(measure_freeze_detection(takeover_s, Some(-1), 1.0), None);
+        assert_eq!(measure_freeze_detection(takeover_s, Some(1), -1.0), None);
+    }
+}
+
+/// Charging that bypasses the meter gives the same readings.
+#[test]
+#[should_panic(expected = "the frozen power counts as current")]
+fn known_issue_frozen_power_reverses_without_energy_registers() {
+    assert!(
+        measure_freeze_detection(1, None, -1.0).is_some(),
+        "the frozen power counts as current"
+    );
+}
