@@ -454,3 +454,26 @@ fn summary_has_one_size_for_all_values() {
     });
     assert_eq!(smallest_length, largest_length);
 }
+
+/// A battery that goes to local control, or whose readings end while it is out of service, changes no round's totals.
+#[test]
+#[should_panic(expected = "the list is outdated after 10 s")]
+fn known_issue_battery_change_waits_for_the_periodic_census() {
+    let mut mesh = Mesh::new(20, 2);
+    let state = mesh.nodes[&NodeId(5)].service.get_state_handle();
+    for timeout_s in [Some(2), None, Some(2), None] {
+        state
+            .set_watchdog_timeout(timeout_s.map(|timeout_s| Duration::from_secs(timeout_s.into())));
+        mesh.advance_time(10_000);
+        let results = mesh.results[0].lock().unwrap();
+        let sites = results
+            .iter()
+            .rev()
+            .find_map(|result| result.sites.as_ref());
+        let details = sites.unwrap()[&NodeId(5)].details.unwrap();
+        assert_eq!(
+            details.watchdog_timeout_s, timeout_s,
+            "the list is outdated after 10 s"
+        );
+    }
+}
