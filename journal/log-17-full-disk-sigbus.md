@@ -19,3 +19,8 @@ SQLite maps a sparse `-shm` file when the pool reopens its store. This is inferr
 ## Cost
 
 No other process can open `pool.sqlite` while the gateway runs.
+
+## The history had it too
+
+A rerun of the script later failed in 11 of 12 runs, after the history had got its own thread and a new repair. Its writer closed the file after each failed write, and so mapped a new `-shm` file on the full disk.
+It now keeps the connection if the disk is full, and the script passes 12 of 12. `full_disk_keeps_the_shared_memory_file_mapped` fails without that. The history cannot take an exclusive lock, because its readers have their own connections.

@@ -100,7 +100,8 @@ fn open_database(path: &Path) -> rusqlite::Result<Connection> {
 pub(super) struct HistoryWriter {
     path: PathBuf,
     repair_state: Arc<RepairState>,
-    /// Every failure closes it, and the next write opens the file again.
+    /// A failure closes it, and the next write opens the file again. A full disk does not, because SQLite would map
+    /// a new, sparse `-shm` file, whose use raises SIGBUS if the disk's blocks are smaller than a memory page.
     connection: Option<Connection>,
     /// That of the newest stored measurement.
     unreachable_site_count: u32,
@@ -124,9 +125,13 @@ impl HistoryWriter {
             None => open_database(&self.path)
                 .with_context(|| format!("cannot open {}", self.path.display()))?,
         };
-        let value = operation(&mut connection)?;
-        self.connection = Some(connection);
-        Ok(value)
+        let result = operation(&mut connection);
+        let code = (result.as_ref().err())
+            .and_then(|error| error.downcast_ref::<rusqlite::Error>()?.sqlite_error_code());
+        if result.is_ok() || code == Some(rusqlite::ErrorCode::DiskFull) {
+            self.connection = Some(connection);
+        }
+        result
     }
 
     /// Repairs the file first if a reader has met damage. Repairs it and repeats `operation` if that meets damage.

@@ -235,3 +235,25 @@ fn failed_write_does_not_change_whether_the_command_is_known() {
         "2027-01-15T08:00:01.000Z,0,,,,,,,1"
     );
 }
+
+#[test]
+fn full_disk_keeps_the_shared_memory_file_mapped() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = HistoryWriter::open(directory.path(), Arc::default()).unwrap();
+    let limit_pages = |writer: &HistoryWriter, page_count: u32| {
+        let connection = writer
+            .connection
+            .as_ref()
+            .expect("the connection is closed");
+        (connection.pragma_update(None, "max_page_count", page_count)).unwrap();
+    };
+    let records = build_delivered_seconds(0..1_500);
+    limit_pages(&writer, 1);
+    assert!(writer.append_records(&records).is_err());
+    limit_pages(&writer, 1 << 20);
+    writer.append_records(&records).unwrap();
+    assert_eq!(
+        export_table(directory.path(), HistoryTable::Power).len(),
+        1 + 1_500
+    );
+}
