@@ -182,7 +182,7 @@ impl Transmission {
     }
 
     /// Returns a higher sequence for a setpoint that has lost only to an older command, because that one's
-    /// sequence is ahead of the fleet time, or because a slow clock has numbered this one.
+    /// sequence is ahead of the fleet time.
     fn renumber_delayed_setpoint(&self, now: Instant, issuer: &Issuer) -> Option<u64> {
         let given_at_us =
             (issuer.reports.find_clock(now)?).compute_min_time_us(self.origin.given_at);
@@ -191,9 +191,8 @@ impl Transmission {
         (matches!(self.command, Command::Setpoint { .. })
             && self.origin.number == issuer.command_count
             && !receipt.was_acknowledged
-            && sequence > receipt.sequence
-            && sequence > receipt.sequence.min(given_at_us) + CONCURRENCY_WINDOW_US)
-            .then_some(sequence)
+            && sequence > receipt.sequence.max(given_at_us + CONCURRENCY_WINDOW_US))
+        .then_some(sequence)
     }
 
     /// Fails with the reason if the command must not be signed any more. Only a release supersedes a stop.

@@ -378,3 +378,14 @@ fn known_issue_frozen_power_reverses_without_energy_registers() {
         "the frozen power counts as current"
     );
 }
+
+/// A new process has seen no reading from before the local control, so the registers and the level may be late.
+#[test]
+#[should_panic(expected = "detected_s = Some(91)")]
+fn known_issue_restart_hides_an_opposed_frozen_power() {
+    let detected_s = measure_freeze_detection(0, Some(-1), -1.0);
+    assert!(
+        detected_s.is_some_and(|time_s| time_s <= 10),
+        "detected_s = {detected_s:?}"
+    );
+}
