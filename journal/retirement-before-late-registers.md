@@ -15,3 +15,6 @@
 **Slow registers.** The same mistake lost the energy since the last refresh of a register that refreshes rarely. The receipt now also waits for the refresh period that the meter has measured,
 at most 5 minutes. `retiring_site_is_final_only_after_its_slow_registers_have_refreshed` fails without that. On real processes with a period of 60 s,
 it billed 160 to 210 Wh too little before, and exactly afterwards (2 runs each). `fleet retire` then reached its timeout, and had to be repeated.
+
+**Open.** The period is the longest one seen, so one past freeze of slow registers causes that timeout too (`past_register_freeze_delays_retirement.py`, by a model tester).
+The fix stays, because a repeated command is better than a wrong bill. `site_with_slow_registers_retires_within_an_interval_and_a_minute` is the expected failure.

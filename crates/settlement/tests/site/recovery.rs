@@ -679,12 +679,14 @@ fn emptied_site_states_its_continuation_after_a_restart() {
     }
 }
 
-fn assert_retirement_bills_all_energy(register_delay_s: usize, register_period_s: usize) {
+/// Returns how many seconds the retirement has taken.
+fn assert_retirement_bills_all_energy(register_delay_s: usize, register_period_s: usize) -> f64 {
     let mut fleet = Fleet::start();
     fleet.sites[1].register_delay_s = register_delay_s;
     fleet.sites[1].register_period_s = register_period_s;
     // The site has seen two refreshes by then.
     let mut time_s = 55.0 + 2.0 * (register_period_s - 1) as f64;
+    let start_s = time_s;
     let deadline_s = time_s + 44.0 + register_period_s as f64;
     fleet.run_until(time_s);
     fleet.revise_manifest(|manifest| manifest.members[1].is_retiring = true);
@@ -695,6 +697,15 @@ fn assert_retirement_bills_all_energy(register_delay_s: usize, register_period_s
         fleet.run_until(time_s);
     }
     fleet.assert_billed_once(1);
+    time_s - start_s
+}
+
+/// A known issue: the bill needs the registers' next refresh.
+#[test]
+#[should_panic(expected = "duration_s = ")]
+fn site_with_slow_registers_retires_within_an_interval_and_a_minute() {
+    let duration_s = assert_retirement_bills_all_energy(0, 120);
+    assert!(duration_s <= 70.0, "duration_s = {duration_s}");
 }
 
 #[test]
