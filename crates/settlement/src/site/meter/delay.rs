@@ -1,6 +1,8 @@
 //! Tests whether the power readings and the counts of the registers are only delayed copies of each other.
 
-/// The readings are about a second apart.
+/// A site reads its battery far more often during a ramp, and only one reading per period is compared.
+const READING_PERIOD_MS: i64 = 1_000;
+const MAX_JITTER_MS: i64 = 250;
 const POWER_DELAY_COUNT: usize = 16;
 const REGISTER_DELAY_COUNT: usize = 64;
 
@@ -46,27 +48,38 @@ pub(super) struct DelayCheck {
     late_counts: Comparison<REGISTER_DELAY_COUNT>,
     /// The integrated power at the start of the comparison.
     start_integral_wh: i64,
-    /// The newest count without the estimate of a stall, which late registers resemble.
+    /// The same at the newest reading, which may not have been compared.
+    integral_wh: i64,
+    /// The newest compared count without the estimate of a stall, which late registers resemble.
     count_wh: i64,
+    /// The time until the next reading is due.
+    remaining_ms: i64,
 }
 
 impl DelayCheck {
     /// Starts the comparison again, with an integrated power of zero.
     pub fn restart_comparison(&mut self) {
-        self.start_integral_wh = self.late_counts.leading_wh[0].unwrap_or(0);
-        self.late_power.restart_comparison(self.start_integral_wh);
+        self.start_integral_wh = self.integral_wh;
+        (self.late_power).restart_comparison(self.late_counts.leading_wh[0].unwrap_or(0));
         self.late_counts.restart_comparison(self.count_wh);
     }
 
     /// `total_wh` is `count_wh` plus the estimate of a stall.
     pub fn add_reading(
         &mut self,
+        elapsed_ms: u64,
         total_wh: i64,
         count_wh: i64,
         integral_wh: i64,
         tolerance_wh: i64,
     ) {
         let integral_wh = self.start_integral_wh + integral_wh;
+        self.integral_wh = integral_wh;
+        self.remaining_ms = self.remaining_ms.saturating_sub_unsigned(elapsed_ms);
+        if self.remaining_ms > MAX_JITTER_MS {
+            return;
+        }
+        self.remaining_ms = self.remaining_ms.max(0) + READING_PERIOD_MS;
         self.count_wh = count_wh;
         self.late_power
             .add_reading(total_wh, integral_wh, tolerance_wh);
@@ -82,5 +95,31 @@ impl DelayCheck {
     /// Whether one delay of the power or of the registers does.
     pub fn explains_counts(&self) -> bool {
         self.is_power_late() || self.late_counts.is_refuted.contains(&false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_explains_late_counts_at_every_rate_of_readings() {
+        // The power rises by 20 kW/s from 30 s on.
+        let compute_energy_wh = |time_ms: i64| (time_ms - 30_000).max(0).pow(2) / 360_000;
+        for period_ms in [1_000, 250, 60] {
+            for (gain, is_expected) in [(1, true), (3, false)] {
+                let mut check = DelayCheck::default();
+                for time_ms in (0..200_000).step_by(period_ms) {
+                    let count_wh = gain * compute_energy_wh(time_ms - 20_000);
+                    let integral_wh = compute_energy_wh(time_ms);
+                    check.add_reading(period_ms as u64, count_wh, count_wh, integral_wh, 500);
+                }
+                assert_eq!(
+                    check.explains_counts(),
+                    is_expected,
+                    "{period_ms} ms, gain {gain}"
+                );
+            }
+        }
     }
 }

@@ -182,6 +182,7 @@ impl Window {
         let margin_wh =
             (0..2).map(|index| self.estimates[index].get_range_wh().end() - likely_wh[index]);
         self.delay_check.add_reading(
+            motion.elapsed_ms,
             registers[0].get_total_wh() - registers[1].get_total_wh(),
             registers[0].get_counted_wh() - registers[1].get_counted_wh(),
             likely_wh[0] - likely_wh[1],
