@@ -42,8 +42,8 @@ One inverter seed, 12100057, raised the grid meter's alarm: a mismatch after a b
 
 | Seeds | Cause | State |
 |---|---|---|
-| 800103 | A restarted gateway stated the whole lifetime of its stored setpoint | [Fixed earlier](expired-setpoint-after-rollbacks.md): 0 of 60 draws fail, and 23 of 30 with that fix reverted |
-| 821040 | Reports for a new and an old command did not cancel | [Fixed](status-after-a-setpoint-while-balancing.md) |
+| 800103 | A restarted gateway stated the whole lifetime of its stored setpoint | [Fixed earlier](bugs/expired-setpoint-after-rollbacks.md): 0 of 60 draws fail, and 23 of 30 with that fix reverted |
+| 821040 | Reports for a new and an old command did not cancel | [Fixed](bugs/status-after-a-setpoint-while-balancing.md) |
 | 821162 | Restarted gateways compare with the last setpoint that they know | `shortfall_refers_to_a_setpoint_that_only` |
 | 822232 | Sites of a deep island misjudge the age of announcements by up to 74 ms | `deep_island_starts_balancing` |
 | 821182, 822324, 822692 | A slow return to service on slow links | `restarted_sites_on_slow_links_return` |

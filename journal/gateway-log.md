@@ -103,7 +103,7 @@ exhaustive search.
 
 Random schedules cover the first two: `tests/faults.rs` passed 20,000 seeds, and the pools with scripted
 sites 1,500 seeds, with gateways restarted, wiped and rolled back and sites wiped. Waivers and generations
-have directed tests only. [Changes of the voters](log-9-voter-changes.md) have their own model checks.
+have directed tests only. [Changes of the voters](bugs/log-9-voter-changes.md) have their own model checks.
 
 On real processes, 60 sites kept P3 and P4 through two wipes, two rollbacks, a pause and a simultaneous
 kill of the gateways, each 3.7 s after an interval's end, when the receipts arrive (one run).
@@ -152,4 +152,4 @@ Every running node is in the same state in both. This is atomic commitment witho
 Two refinements were not built. Sending every acknowledgement to the neighbors costs six messages per site and interval, and only makes the case
 rarer. A later pair of records that moves the amount from the pool to `s` changes no bill, and would bring corrections back.
 
-The log now waits for that site instead: see [the later decision](log-7-absent-site-in-rebuild.md).
+The log now waits for that site instead: see [the later decision](bugs/log-7-absent-site-in-rebuild.md).

@@ -19,7 +19,7 @@ were replaced by tests that checked one site at one interval boundary, and a sin
 | `setpoints_that_supersede_a_long_ramp_are_late_under_a_central_dispatcher_too`: power stays within 1% from 9 s after each reachable setpoint | Passes |
 | `balancing_flow_of_a_large_island_does_not_exceed_the_command` | Expected failure |
 | `field_inverters_meet_the_deadline_of_a_setpoint_that_supersedes_a_ramp` | Expected failure |
-| `sites_with_field_inverters_state_their_energy_after_faults`, `restarted_sites_with_field_inverters_count_their_energy_once` | Since replaced by `energy_rules_accept_the_standby_energy_of_field_inverters`. They were expected failures, [caused by the rule](power-10-field-inverters.md) |
+| `sites_with_field_inverters_state_their_energy_after_faults`, `restarted_sites_with_field_inverters_count_their_energy_once` | Since replaced by `energy_rules_accept_the_standby_energy_of_field_inverters`. They were expected failures, [caused by the rule](bugs/power-10-field-inverters.md) |
 | `half_of_the_sites_save_in_time_after_a_blackout`, which is new | Expected failure |
 
 **Cost.** Test time only.

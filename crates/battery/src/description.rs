@@ -131,7 +131,7 @@ pub struct DeviceDescription {
     min_write_interval_ms: u16,
     max_read_count: Option<u16>,
     /// The device fits the scale factor of `power` to the power. The driver finds that out by itself only if the
-    /// range at 0 W is small enough to be exceeded safely. See journal/driver-10-automatic-power-scale.md.
+    /// range at 0 W is small enough to be exceeded safely. See journal/bugs/driver-10-automatic-power-scale.md.
     #[serde(rename = "automatic_power_scale")]
     pub(crate) has_automatic_power_scale: bool,
     /// Saves the read of the scale factor before each write, which is one round trip. It is off

@@ -1,6 +1,6 @@
 # Both sides of a partition delivered
 
-**Found** in the runs of [leases.md](leases.md#real-processes), and reproduced by a model tester (cluster): 160% of the command.
+**Found** in the runs of [leases.md](../leases.md#real-processes), and reproduced by a model tester (cluster): 160% of the command.
 
 **Cause.** On a fast mesh the majority took over once a dead site's inverter would have reverted. A site that is only cut off delivers
 until its island has a result, or until its lease ends.

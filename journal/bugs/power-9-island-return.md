@@ -1,6 +1,6 @@
 # An island's return over mobile links caused a swing
 
-**Found** by a model in the [simulator](leases.md#a-large-islands-return-over-mobile-links): up to 19 of 180 MW. 200 sites show it too, with up to 19%.
+**Found** by a model in the [simulator](../leases.md#a-large-islands-return-over-mobile-links): up to 19 of 180 MW. 200 sites show it too, with up to 19%.
 
 **Cause.** After the cut heals, each site of the island ramped to 0 W with the first lease of the majority that it heard. Some heard one
 announcement earlier than the others, so for a period only a part of the island's balancing flows ran.

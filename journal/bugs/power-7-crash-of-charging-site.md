@@ -1,6 +1,6 @@
 # The crash of a charging site causes over-delivery (open, no fix is possible)
 
-**Found** in the runs of [leases.md](leases.md#real-processes), and reproduced by a model tester (cluster): 231% of the command.
+**Found** in the runs of [leases.md](../leases.md#real-processes), and reproduced by a model tester (cluster): 231% of the command.
 
 **Cause.** The others supply the power with which a site balances. Its inverter reverts 0.5 to 1 s after the crash, and the takeover needs a
 link timeout, a gather and a flood: 1.3 to 2.6 s. The excess ends within the 3 s that P1 allows, but the manual also said that a crash causes none.

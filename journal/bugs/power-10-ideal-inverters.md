@@ -9,7 +9,7 @@
 | A battery derates or ignores its setpoint while its assignment stays at a power that it delivers | 700173, 700400, 700511 | Open. No reading shows the fault until the assignment changes, which can be after the 3 s |
 | A battery falls silent or ignores its setpoint, with round trips of 200 to 300 ms | 700554, 700739, 700741, 700819 | Open. The readings need 1 to 3 s, and the gather and the flood 2 s more. Announcing the result at once would save 0.4 s on average, and show a wiretap who withholds power |
 | Sites are lost on such links, or a burst of loss outlasts the takeover's deadline | 8020, 700133 | Open. As for [a crash](power-7-crash-of-charging-site.md), the others cannot tell whether the lost sites still deliver |
-| Round trips above 300 ms, where sites never charge each other | 700091, 700450, 700599, 700700 | Open. Allowing that [causes eight times as many swings](leases.md), and right power comes first |
+| Round trips above 300 ms, where sites never charge each other | 700091, 700450, 700599, 700700 | Open. Allowing that [causes eight times as many swings](../leases.md), and right power comes first |
 | Bursts of loss cut off several sites again and again, so that one recovery runs into the next | 730099, a later seed | Open. Power was 1.5 s late |
 
 Every open swing needs balancing flows that exceed the command, which P2 demands. `ideal_inverters_stay_within_the_commands_after_faults` and

@@ -9,4 +9,4 @@
 - **Tests.** `removal_that_is_signed_at_another_time_counts_from_its_publication`, `isolated_stop_outlasts_a_removal_exactly_if_that_is_published_after_it`,
   `removed_key_stops_nothing_through_a_gateway_that_has_not_noticed_its_partition`, `adding_a_key_again_revives_none_of_its_voided_stops`.
   `stop_outlasts_a_removal_that_was_signed_before_it_and_published_after_it` now has a round between the stop and the publication.
-- **Cost.** One more revision. A removal that is posted to the HTTP API has no such record, and voids an undelivered stop that was given less than a round before ([why](command-order-without-evidence.md)).
+- **Cost.** One more revision. A removal that is posted to the HTTP API has no such record, and voids an undelivered stop that was given less than a round before ([why](../command-order-without-evidence.md)).

@@ -1,0 +1,102 @@
+# Journal
+
+One file per design decision: the problem, every option with its numbers, and what failed. An entry describes the system
+of its day; [the manual](../README.md#documentation) describes the present. [bugs/](bugs) has one file per bug, with its cause and its test.
+
+## Dispatch and failover
+
+- [The epoch: an initiator's wave with a two-phase link commit](epoch-design.md)
+- [One rule for switching between results](leases.md)
+- [A gather that repairs itself, without a commit](gather-repair.md)
+- [Loss bursts: debouncing small losses of membership](loss-bursts.md)
+- [Failure detection, and behavior on overloaded hosts](overload-and-failure-detection.md)
+- [Switching from one result to the next](switching-offers.md)
+- [The balancing law](balancing-law.md)
+- [Where the response time goes](response-time.md)
+- [The setpoint's flood](setpoint-flood.md)
+- [Overdrive](overdrive.md)
+- [Fleets of fast and slow inverters](fast-sites-cover.md)
+- [Shortfall, sustainable and circulating power](status-lanes.md)
+- [Summing metered power from readings that are not simultaneous](status-metered-power.md)
+- [A census by echo, with a digest in the steady state](membership-census.md)
+
+## Consensus and privacy
+
+- [One mixing engine, and the mean by ratio consensus](ratio-consensus.md)
+- [Gather or diffuse](gather-or-diffuse.md)
+- [Noise scale and decay](mask-scale.md)
+- [The charge offset](charge-offset.md)
+- [The size of a clearing's masks](clearing-masks.md)
+- [Estimators, and the leaks that they found](privacy-estimators.md)
+- [What the totals disclose about one unbalanced site](totals-disclosure.md)
+- [Finding a site that lies in the sums](audit.md)
+
+## Commands and time
+
+- [One command path with three outcomes](command-path.md)
+- [The stop is a register of its own](emergency-stop.md)
+- [A stored sequence, an issue time, and no disk write before forwarding](setpoint-replay-protection.md)
+- [Two orders of commands that no node can know](command-order-without-evidence.md)
+- [Fleet time after a restart of every node](fleet-time.md)
+- [A link layer of our own for IEC 104](iec104-station.md)
+- [History in SQLite, and a dashboard that polls](gateway-history.md)
+
+## Devices
+
+- [Requests of the battery driver](battery-driver.md)
+- [Detecting and re-probing faulty batteries](battery-health.md)
+- [Device files](device-files.md)
+- [Measuring an inverter](commissioning.md)
+- [One estimator for gain, offset and limits](inverter-estimator.md)
+
+## Settlement
+
+- [Clearing with one epoch](settlement-clearing.md)
+- [Fair share: accrue per round, then correct by cumulative level](settlement-fair-share.md)
+- [Discrepancy while a site never returns](settlement-exposure.md)
+- [Receipts instead of replicated records](settlement-receipts.md)
+- [Restarted ends next to an absent site](settlement-quorums.md)
+- [Signing and recovery](settlement-signing-and-recovery.md)
+- [Third copies while the holder is down](settlement-third-copies.md)
+- [Records that are lost with every copy](settlement-lost-records.md)
+- [Discontinuous energy registers](settlement-meter.md)
+- [Energy that no register holds](settlement-meter-gaps.md)
+- [The charge level counts unobserved rollovers](unobserved-rollovers.md)
+- [Meter histories that no reading distinguishes](ambiguous-meter-histories.md)
+- [Neighbors hold the unacknowledged readings](reading-replicas.md)
+- [Receipts travel to the nearest gateway, and each gateway signs each decision](receipt-transport.md)
+- [A Raft log that distrusts its own disk](gateway-log.md)
+- [The CPU cost of an interval](settlement-cost.md)
+- [The close: what a missing or lying member does to the others](settlement-close.md)
+- [The log, not a clock, decides when a price or a weight applies](prices-and-weights.md)
+- [The ledger's store and threads](ledger-store.md)
+- [Migrating a ledger](ledger-migration.md)
+
+## Links and the fleet
+
+- [One reliable stream per link and channel](reliable-streams.md)
+- [Traffic that carries nothing](traffic.md)
+- [CPU time per site](cpu-per-site.md)
+- [Manifest changes travel as a log of signed differences](manifest-updates.md)
+- [An exact diameter from bit-parallel searches, and random repair links](topology-check.md)
+- [Children end through a watchdog, and restarts wait for the drain](process-supervision.md)
+
+## Test rigs
+
+- [A closed-form battery model](battery-model.md)
+- [Network emulator](network-emulator.md)
+- [Runs on several hosts](multi-host-runs.md)
+- [What a simulated day costs](simulator-parallelism.md)
+- [What the random fault campaign draws, and what it found](simulator-campaigns.md)
+- [Keeping background work out of the response time](background-load.md)
+
+## Measurements and reviews
+
+- [The baseline](baseline.md)
+- [Runs of release 0.1.0](release-0.1.0-runs.md)
+- [From 50 to 1,000 machines](scale-runs.md)
+- [The mesh against a central dispatcher and textbook push-sum](peer-comparison.md)
+- [The causes of the fault campaigns' failures](fault-campaign-classes.md)
+- [Reviews of changed checkers and fault tests](checker-reviews.md)
+- [Independent check of the promises](independent-check.md)
+- [Four commits weakened tests](weakened-tests-restored.md)
