@@ -76,7 +76,7 @@ pub fn format_summary(scenario: &Scenario, traces: &Traces) -> String {
         });
     // Both promises list the rule for complete traces.
     let rules: BTreeMap<_, _> = rules.collect();
-    let p99_row = (report.figures.response_time_s).map(|times| {
+    let p99_row = (report.figures.tracking.response_time_s).map(|times| {
         (
             "p99 response time".to_owned(),
             format!("{:.3} s", times.p99),
@@ -87,7 +87,7 @@ pub fn format_summary(scenario: &Scenario, traces: &Traces) -> String {
         .chain(report.figures.format_rows())
         .chain(p99_row);
     let lines: Vec<_> = rows
-        .map(|(label, value)| format!("{label:<34} {value}"))
+        .map(|(label, value)| format!("{label:<40} {value}"))
         .collect();
     lines.join("\n")
 }

@@ -31,8 +31,8 @@ fn push_sum_reaches_every_setpoint_despite_loss() {
     let options = PushSumOptions::parse_from(["push_sum", "--entry-site-count", "1"]);
     let traces = simulate_push_sum(&scenario, &options).unwrap();
     let figures = check_promises(&scenario, &traces).figures;
-    assert_eq!(figures.unfinished_response_count, 0);
-    let times = figures.response_time_s.unwrap();
+    assert_eq!(figures.tracking.unfinished_response_count, 0);
+    let times = figures.tracking.response_time_s.unwrap();
     assert_eq!(times.count, 4);
     // Mass moves one hop per round, and the power limits near the entry site clip it.
     assert!(times.p50 > 2.0, "{times:?}");

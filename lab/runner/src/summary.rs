@@ -12,9 +12,9 @@ pub fn report_traces(
     options: &RunOptions,
 ) -> Result<ExitCode> {
     let report = write_report(scenario, traces, &options.output_directory)?;
-    let response_time = report.figures.response_time_s.map_or_else(
+    let response_time = report.figures.tracking.response_time_s.map_or_else(
         || "not measured".to_owned(),
-        |times| format!("{:.3} s (n = {})", times.p99, times.count),
+        |times| format!("{:.3} s over all {} setpoints", times.p99, times.count),
     );
     (options.print_progress)(&format!("\n{report}\n\np99 response time: {response_time}"));
     Ok(ExitCode::from(u8::from(report.has_failure())))

@@ -62,7 +62,7 @@ fn reversals_are_overdriven_and_fast_sites_cover_for_slow_ones_while_the_fleet_b
         (InverterPopulation::Slow, 3.0),
     ] {
         let report = simulate_fleet(&build_reversal_options(inverters));
-        let median_s = report.figures.response_time_s.unwrap().p50;
+        let median_s = report.figures.tracking.response_time_s.unwrap().p50;
         assert!(median_s < max_median_s, "{inverters}: {median_s} s");
     }
 }
@@ -76,7 +76,10 @@ fn reversal_that_needs_the_ramp_limited_sites_meets_the_deadline() {
             setpoint_spacing_s: 25.0,
             ..build_reversal_options(InverterPopulation::Mixed)
         });
-        assert_eq!(report.figures.unfinished_response_count, 0, "seed {seed}");
+        assert_eq!(
+            report.figures.tracking.unfinished_response_count, 0,
+            "seed {seed}"
+        );
     }
 }
 
@@ -128,6 +131,7 @@ fn slow_sites_that_ramp_to_their_ratings_do_not_delay_a_reversal() {
     (options.site_count, options.settings.duration_s) = (200, 40.0);
     let longest_s = simulate_fleet(&options)
         .figures
+        .tracking
         .response_time_s
         .unwrap()
         .max;
@@ -141,7 +145,11 @@ fn ramp_limited_fleet_reverses_within_two_seconds_while_it_balances_at_its_ratin
         options.seed = seed;
         options.site_count = 200;
         options.settings.duration_s = 50.0;
-        let times_s = simulate_fleet(&options).figures.response_time_s.unwrap();
+        let times_s = simulate_fleet(&options)
+            .figures
+            .tracking
+            .response_time_s
+            .unwrap();
         assert!(times_s.max < 2.0, "seed {seed}: {} s", times_s.max);
     }
 }
@@ -156,7 +164,11 @@ fn single_vendor_fleets_with_slow_registers_meet_their_targets_while_balancing_b
         options.seed = seed;
         options.site_count = 200;
         options.settings.duration_s = 20.0;
-        let times_s = simulate_fleet(&options).figures.response_time_s.unwrap();
+        let times_s = simulate_fleet(&options)
+            .figures
+            .tracking
+            .response_time_s
+            .unwrap();
         assert!(times_s.max < target_s, "{inverters}: {} s", times_s.max);
     }
 }

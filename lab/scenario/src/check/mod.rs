@@ -3,11 +3,13 @@
 mod balance;
 mod dispatch;
 mod expected;
+mod figures;
 mod lies;
 mod log_outages;
 mod ramp;
 mod reference;
 mod report;
+mod response;
 mod run;
 mod settlement;
 mod status;
@@ -16,11 +18,12 @@ mod throughput;
 mod timing;
 mod tolerance;
 mod topology;
+mod tracking;
 
+pub use figures::{BalancePhase, ClearingFigures, Distribution, Figures};
 pub use reference::CentralDispatcher;
-pub use report::{
-    BalancePhase, ClearingFigures, Distribution, Figures, Promise, Report, Rule, Verdict,
-};
+pub use report::{Promise, Report, Rule, Verdict};
+pub use tracking::{FaultEventFigures, PowerError, SetpointFigures, TrackingFigures};
 
 pub(crate) use balance::BAND_POINTS;
 pub(crate) use run::Run;
@@ -39,6 +42,8 @@ pub fn check_promises(scenario: &Scenario, traces: &Traces) -> Report {
 pub(crate) fn check_run(run: &Run) -> Report {
     let mut figures = summarize_resources(run.traces);
     let excursions = timing::find_excursions(run, &run.tolerance);
+    let deviations = response::list_deviations(run);
+    figures.tracking = response::measure_tracking(run, &deviations);
     timing::measure_timing(run, &excursions, &mut figures);
     swing::measure_overshoots(run, &mut figures);
     let mut tolerance_rule = dispatch::check_tolerance(run, &excursions);

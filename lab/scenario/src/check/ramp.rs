@@ -55,10 +55,15 @@ fn list_ramps(run: &Run, time_s: f64) -> Vec<Ramp> {
 }
 
 /// Returns the time that the summed power has for the setpoint change or fault event at `cause_s`.
-///
-/// The ramp limits need the least time in which any split of the command is reachable, so a slow
-/// inverter extends the deadline only if the others cannot cover for it.
 pub(super) fn compute_deadline_s(run: &Run, cause_s: f64) -> f64 {
+    compute_ramp_time_s(run, cause_s, DISPATCH_DEADLINE_S - RAMP_MARGIN_S) + RAMP_MARGIN_S
+}
+
+/// Returns the time that the ramp limits need from `cause_s`, and at least `min_time_s`.
+///
+/// They need the least time in which any split of the command is reachable, so a slow inverter
+/// extends it only if the others cannot cover for it.
+pub(super) fn compute_ramp_time_s(run: &Run, cause_s: f64, min_time_s: f64) -> f64 {
     let ramps = list_ramps(run, cause_s);
     let expected_w = (run.expected)
         .clamp_command(cause_s, run.get_command_w(cause_s))
@@ -75,7 +80,7 @@ pub(super) fn compute_deadline_s(run: &Run, cause_s: f64) -> f64 {
     let full_times_s = (ramps.iter()).flat_map(|ramp| {
         [ramp.lowest_w, ramp.highest_w].map(|limit_w| ramp.compute_time_s(limit_w))
     });
-    let mut low_s = DISPATCH_DEADLINE_S - RAMP_MARGIN_S;
+    let mut low_s = min_time_s;
     let mut high_s = full_times_s.fold(low_s, f64::max);
     for _ in 0..BISECTION_COUNT {
         let middle_s = f64::midpoint(low_s, high_s);
@@ -85,7 +90,7 @@ pub(super) fn compute_deadline_s(run: &Run, cause_s: f64) -> f64 {
             low_s = middle_s;
         }
     }
-    high_s + RAMP_MARGIN_S
+    high_s
 }
 
 /// Returns the time in which the sites that are not connected at `cause_s` must reach zero net power.

@@ -8,7 +8,7 @@ use super::swing::is_degraded;
 use super::tolerance::Tolerance;
 use super::topology::Topology;
 use crate::traces::{BatteryRow, PowerRow};
-use crate::{Scenario, SetpointRow, Site, Traces};
+use crate::{Fault, Scenario, SetpointRow, Site, Traces};
 use nexbridge_types::Power;
 use std::borrow::Cow;
 use std::ops::Range;
@@ -175,6 +175,17 @@ impl<'a> Run<'a> {
 
     pub(super) fn get_snapshots(&self, start_s: f64, end_s: f64) -> &[Snapshot<'a>] {
         slice_by_time(&self.snapshots, start_s, end_s, |snapshot| snapshot.time_s)
+    }
+
+    /// The time, `start` or `end`, and the fault of each fault event within the run.
+    pub(super) fn list_fault_events(&self) -> impl Iterator<Item = (f64, &'static str, &Fault)> {
+        let events = self.traces.faults.iter().flat_map(|fault| {
+            [
+                (fault.time_s, "start", fault),
+                (fault.get_end_s(), "end", fault),
+            ]
+        });
+        events.filter(|(time_s, ..)| *time_s < self.duration_s)
     }
 
     /// Whether a fault starts or ends in the interval.

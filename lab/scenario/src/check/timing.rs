@@ -1,4 +1,4 @@
-//! Response time, recovery time and tracking accuracy, from the summed battery power.
+//! Periods out of tolerance, recovery time and dispatch accuracy, from the summed battery power.
 
 use super::run::slice_by_time;
 use super::tolerance::Tolerance;
@@ -7,7 +7,6 @@ use super::{DISPATCH_DEADLINE_S, Distribution, Figures, Run};
 use crate::FaultAction;
 use crate::traces::PowerRow;
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 /// Power that is within tolerance for less time only crosses the band.
 const MIN_SETTLED_S: f64 = 0.1;
@@ -114,8 +113,7 @@ pub(super) fn find_excursions(run: &Run, tolerance: &Tolerance) -> Vec<Excursion
 }
 
 pub(super) fn measure_timing(run: &Run, excursions: &[Excursion], figures: &mut Figures) {
-    let recoveries = measure_recoveries(run, excursions, figures);
-    measure_responses(run, &recoveries, figures);
+    measure_recoveries(run, excursions, figures);
     let steady_samples = run.power.iter().filter(|sample| {
         let time_s = sample.time_s;
         slice_by_time(&run.changes, time_s - TRANSIENT_S, time_s, |change| {
@@ -134,7 +132,7 @@ pub(super) fn measure_timing(run: &Run, excursions: &[Excursion], figures: &mut 
 ///
 /// The first 3 s always belong to it. After them, the next fault event or setpoint change ends the
 /// attribution, at the latest 10 s after the event: power that is within tolerance by then has
-/// recovered, and a slow response to that setpoint counts as response time.
+/// recovered.
 fn find_horizon_s(run: &Run, event_s: f64) -> f64 {
     let (earliest_s, latest_s) = (event_s + MAX_FAULT_LATENCY_S, event_s + DISPATCH_DEADLINE_S);
     let faults = slice_by_time(&run.fault_times, event_s.next_up(), latest_s, |time_s| {
@@ -147,16 +145,10 @@ fn find_horizon_s(run: &Run, event_s: f64) -> f64 {
         .map_or(change_s, |fault_s| fault_s.clamp(earliest_s, change_s))
 }
 
-/// Returns the periods from each fault event to its recovery, sorted by start.
-///
 /// A recovery lasts until the end of the last excursion that begins before its horizon, which
 /// [`find_horizon_s`] defines. An excursion that begins with a setpoint change counts only if it is
 /// longer than such excursions are without a fault.
-fn measure_recoveries(
-    run: &Run,
-    excursions: &[Excursion],
-    figures: &mut Figures,
-) -> Vec<Range<f64>> {
+fn measure_recoveries(run: &Run, excursions: &[Excursion], figures: &mut Figures) {
     let is_response = |excursion: &Excursion| {
         let Excursion {
             cause_s, start_s, ..
@@ -173,31 +165,24 @@ fn measure_recoveries(
         .reduce(f64::max);
     let max_response_s = longest_s.map_or(1.0, |longest_s| 1.25 * longest_s);
 
-    let mut recoveries = Vec::new();
     let mut times_by_event = BTreeMap::<_, Vec<_>>::new();
-    for fault in &run.traces.faults {
-        for (time_s, edge) in [(fault.time_s, "start"), (fault.get_end_s(), "end")] {
-            if time_s >= run.duration_s {
-                continue;
-            }
-            let horizon_s = find_horizon_s(run, time_s);
-            let later =
-                &excursions[excursions.partition_point(|excursion| excursion.end_s <= time_s)..];
-            let attributed = later
-                .iter()
-                .take_while(|excursion| excursion.start_s < horizon_s)
-                .filter(|excursion| {
-                    !is_response(excursion) || excursion.end_s - excursion.start_s > max_response_s
-                });
-            let end_s = attributed
-                .last()
-                .map_or(time_s, |excursion| excursion.end_s);
-            times_by_event
-                .entry(format!("{} {edge}", fault.action))
-                .or_default()
-                .push(end_s - time_s);
-            recoveries.push(time_s..end_s);
-        }
+    for (time_s, edge, fault) in run.list_fault_events() {
+        let horizon_s = find_horizon_s(run, time_s);
+        let later =
+            &excursions[excursions.partition_point(|excursion| excursion.end_s <= time_s)..];
+        let attributed = later
+            .iter()
+            .take_while(|excursion| excursion.start_s < horizon_s)
+            .filter(|excursion| {
+                !is_response(excursion) || excursion.end_s - excursion.start_s > max_response_s
+            });
+        let end_s = attributed
+            .last()
+            .map_or(time_s, |excursion| excursion.end_s);
+        times_by_event
+            .entry(format!("{} {edge}", fault.action))
+            .or_default()
+            .push(end_s - time_s);
     }
     figures.recovery_time_s =
         Distribution::new(times_by_event.values().flatten().copied().collect());
@@ -205,58 +190,6 @@ fn measure_recoveries(
         .into_iter()
         .filter_map(|(event, times)| Some((event, Distribution::new(times)?)));
     figures.recovery_time_s_by_event = distributions.collect();
-    recoveries.retain(|recovery| !recovery.is_empty());
-    recoveries.sort_by(|left, right| left.start.total_cmp(&right.start));
-    recoveries
-}
-
-fn measure_responses(run: &Run, recoveries: &[Range<f64>], figures: &mut Figures) {
-    let (mut times, mut overlapped_times) = (Vec::new(), Vec::new());
-    let mut recoveries = recoveries.iter().peekable();
-    let mut recovery_end_s = f64::NEG_INFINITY;
-    for (index, change) in run.changes.iter().enumerate() {
-        let start_s = change.time_s;
-        let next_s = run
-            .changes
-            .get(index + 1)
-            .map_or(run.duration_s, |next| next.time_s);
-        let previous_command_w = run.get_command_w(start_s.next_down());
-        let samples = run.get_power(start_s, next_s.next_down());
-        if samples.is_empty() || previous_command_w == change.power.0 as f64 {
-            continue;
-        }
-        let previous_w = run
-            .expected
-            .clamp_command(start_s.next_down(), previous_command_w)
-            .required_w;
-        let settled_index = samples.iter().rposition(|sample| {
-            let expected_w = get_expected_w(run, sample);
-            (sample.total_power_w - expected_w).abs()
-                > run
-                    .tolerance
-                    .compute_w(sample.time_s, expected_w.abs().max(previous_w.abs()))
-        });
-        let settled_s = match settled_index.map(|index| samples.get(index + 1)) {
-            None => start_s,
-            Some(Some(sample)) => sample.time_s,
-            Some(None) if next_s == run.duration_s && next_s - start_s < TRANSIENT_S => continue,
-            Some(None) => {
-                figures.unfinished_response_count += 1;
-                next_s
-            }
-        };
-        while let Some(recovery) = recoveries.next_if(|recovery| recovery.start < next_s) {
-            recovery_end_s = recovery_end_s.max(recovery.end);
-        }
-        let list = if recovery_end_s > start_s {
-            &mut overlapped_times
-        } else {
-            &mut times
-        };
-        list.push(settled_s - start_s);
-    }
-    figures.response_time_s = Distribution::new(times);
-    figures.overlapped_response_time_s = Distribution::new(overlapped_times);
 }
 
 /// PJM's precision score, on 10 s means and with no allowance for latency: 1 minus the mean absolute

@@ -3,7 +3,7 @@
 use super::run::{Snapshot, slice_by_time};
 use crate::Scenario;
 
-const RELATIVE_TOLERANCE: f64 = 0.01;
+pub(super) const RELATIVE_TOLERANCE: f64 = 0.01;
 /// The floors are fractions of the fleet's discharge rating.
 const FLOOR_FRACTION: f64 = 1e-4;
 /// Meter noise of one field inverter. It averages out over the fleet.

@@ -60,7 +60,16 @@ fn tolerance_is_one_percent_with_a_floor() {
 fn repetition_of_a_setpoint_excuses_no_error() {
     let fleet = build_balanced_fleet(&[(0.0, 500)], &[]);
     assert_eq!(fleet.simulate().setpoints.len(), 7);
-    assert_eq!(fleet.check().figures.response_time_s.unwrap().count, 1);
+    assert_eq!(
+        fleet
+            .check()
+            .figures
+            .tracking
+            .response_time_s
+            .unwrap()
+            .count,
+        1
+    );
     assert_detected(&fleet, "power_tolerance", |traces| {
         change_power(traces, 21.0..21.005, |_| 0.0)
     });
@@ -91,7 +100,7 @@ fn response_time_is_the_delay_plus_the_lag_until_power_stays() {
     let figures = check_promises(&fleet.scenario, &traces).figures;
     // 0.15 s + 0.05 s * ln(200) for a reversal, rounded up to a sample.
     assert!(
-        (figures.response_time_s.unwrap().max - 0.42).abs() < 1e-6,
+        (figures.tracking.response_time_s.unwrap().max - 0.42).abs() < 1e-6,
         "{figures:?}"
     );
     // Each change misses 0.2 s of its step: 500 kW s of 35,000 kW s.
@@ -102,6 +111,7 @@ fn response_time_is_the_delay_plus_the_lag_until_power_stays() {
     change_power(&mut traces, 14.0..14.005, |_| 0.0);
     let response = check_promises(&fleet.scenario, &traces)
         .figures
+        .tracking
         .response_time_s
         .unwrap();
     assert!(
@@ -121,8 +131,9 @@ fn recovery_includes_the_revert_delay_and_excludes_later_responses() {
         recovery.count == 1 && (2.6..2.8).contains(&recovery.max),
         "{figures:?}"
     );
-    assert_eq!(figures.overlapped_response_time_s.unwrap().count, 1);
-    assert_eq!(figures.response_time_s.unwrap().count, 2);
+    // The first response lasts until the recovery.
+    let responses = figures.tracking.response_time_s.unwrap();
+    assert_eq!((responses.count, responses.max), (3, 12.0 + recovery.max));
 }
 
 #[test]
@@ -136,7 +147,7 @@ fn error_after_a_later_setpoint_is_no_part_of_a_recovery() {
     let figures = check_promises(&fleet.scenario, &traces).figures;
     assert!(figures.recovery_time_s.unwrap().max < 2.8, "{figures:?}");
     assert!(
-        (figures.response_time_s.unwrap().max - 1.01).abs() < 1e-6,
+        (figures.tracking.setpoints[1].response_time_s - 1.01).abs() < 1e-6,
         "{figures:?}"
     );
 }
@@ -149,7 +160,7 @@ fn slow_response_after_a_recovery_counts_as_response_time() {
     change_power(&mut traces, 18.0..18.995, |_| 500e3);
     let figures = check_promises(&fleet.scenario, &traces).figures;
     assert!(figures.recovery_time_s.unwrap().max < 2.8, "{figures:?}");
-    let response_s = figures.response_time_s.unwrap().max;
+    let response_s = figures.tracking.setpoints[1].response_time_s;
     assert!((response_s - 1.0).abs() < 1e-6, "{figures:?}");
 
     // Without a return to tolerance before the setpoint, the recovery includes its response.
@@ -157,7 +168,7 @@ fn slow_response_after_a_recovery_counts_as_response_time() {
     let figures = check_promises(&fleet.scenario, &traces).figures;
     let recovery_s = figures.recovery_time_s.unwrap().max;
     assert!((recovery_s - 7.0).abs() < 1e-6, "{figures:?}");
-    assert_eq!(figures.overlapped_response_time_s.unwrap().count, 2);
+    assert_eq!(figures.tracking.unfinished_response_count, 1);
 }
 
 #[test]

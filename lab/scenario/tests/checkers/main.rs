@@ -6,6 +6,7 @@ mod dispatch;
 mod ideal_fleet;
 mod ideal_ledgers;
 mod settlement;
+mod tracking;
 
 use ideal_fleet::{IdealFleet, build_fault};
 use nexbridge_scenario::{FaultAction, Report, Traces, Verdict, check_promises, write_report};
@@ -122,6 +123,8 @@ fn output_directory_round_trips_and_holds_the_report() {
     let read_file = |name| std::fs::read_to_string(directory.path().join(name)).unwrap();
     let report: serde_json::Value = serde_json::from_str(&read_file("report.json")).unwrap();
     assert_eq!(report["promises"][0]["verdict"], "pass");
+    assert_eq!(report["figures"]["response_time_s"]["count"], 7);
+    assert_eq!(report["figures"]["setpoints"][2]["time_s"], 20.0);
     let page = read_file("report.html");
     assert_eq!(page.matches("<svg").count(), 2);
     assert!(page.contains("&lt;script&gt;") && !page.contains("<script") && !page.contains("NaN"));
