@@ -382,6 +382,8 @@ fn merges_the_parts_of_several_hosts_after_one_restarts() {
     expect_exit_code(fixture.run_command(&format!("{check} parts")), 0);
     let traces = fixture.load_traces();
     assert_eq!(traces.batteries.len(), 11 * SITE_COUNT);
+    let phases = fs::read_to_string(fixture.get_path("output/phases.md")).unwrap();
+    assert!(phases.contains("all of the 3 hosts"), "{phases}");
     let final_power_w = traces.power.last().unwrap().total_power_w;
     assert!((final_power_w - 1e6).abs() < 1e4, "{final_power_w}");
     let [outage] = &traces.faults[..] else {

@@ -1,6 +1,9 @@
 //! `nexbridge scenario check`.
 
+use anyhow::Context;
+use nexbridge_runner::{MergedRun, merge_parts};
 use nexbridge_scenario::{Scenario, Traces, write_report};
+use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -26,8 +29,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let traces = if merge.is_empty() {
         Traces::load(&output, &scenario)?
     } else {
-        let traces = nexbridge_runner::merge_parts(&scenario, &merge)?;
+        let MergedRun { traces, phases } = merge_parts(&scenario, &merge)?;
         traces.save(&output)?;
+        let phases_path = output.join("phases.md");
+        fs::write(&phases_path, &phases)
+            .with_context(|| format!("cannot write {}", phases_path.display()))?;
+        println!("{phases}");
         traces
     };
     let report = write_report(&scenario, &traces, &output)?;

@@ -25,7 +25,7 @@ pub use capacity::choose_site_count;
 pub use exclusions::record_exclusions;
 pub use interrupt::{Interrupt, Interrupted};
 pub use logs::UnexpectedExit;
-pub use multi_host::{HostOptions, merge_parts, run_host_share};
+pub use multi_host::{HostOptions, MergedRun, merge_parts, run_host_share};
 pub use operator::{SETPOINT_LIFETIME, convert_status, needs_renewal};
 pub use single_host::run_scenario;
 pub use summary::{report_error, report_traces};

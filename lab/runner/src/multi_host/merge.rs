@@ -3,15 +3,22 @@
 use super::OPERATOR_TRACES;
 use super::layout::OPERATOR_HOST_INDEX;
 use super::part::{PART_SUFFIX, POWER_SAMPLES_PER_S, Part, count_power_samples};
+use super::phases::{HostTrace, describe_phases};
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_scenario::traces::{BatteryRow, PowerRow};
 use nexbridge_scenario::{Fault, FaultAction, Scenario, Traces};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+pub struct MergedRun {
+    pub traces: Traces,
+    /// Markdown tables of when the hosts responded, and of their load meanwhile.
+    pub phases: String,
+}
+
 /// Merges the parts found anywhere below `directories`. Every host's part must be present, and the
 /// operator's part must be next to its `operator` directory.
-pub fn merge_parts(scenario: &Scenario, directories: &[PathBuf]) -> Result<Traces> {
+pub fn merge_parts(scenario: &Scenario, directories: &[PathBuf]) -> Result<MergedRun> {
     let parts = load_parts(directories)?;
     let (operator_path, operator_part) = (parts.get(&OPERATOR_HOST_INDEX))
         .with_context(|| format!("found no host-0{PART_SUFFIX} in {directories:?}"))?;
@@ -26,6 +33,7 @@ pub fn merge_parts(scenario: &Scenario, directories: &[PathBuf]) -> Result<Trace
     let mut traces = Traces::load(&operator_directory.join(OPERATOR_TRACES), scenario)?;
     let mut power_sums_w = vec![0.0; count_power_samples(scenario)];
     let (mut violation_count, mut max_offset_s, mut max_round_trip_s) = (0, 0.0_f64, 0.0_f64);
+    let mut host_traces = Vec::new();
     for (path, part) in parts.values() {
         ensure!(
             part.run_id == operator_part.run_id
@@ -35,6 +43,13 @@ pub fn merge_parts(scenario: &Scenario, directories: &[PathBuf]) -> Result<Trace
         );
         for (sum_w, power_w) in power_sums_w.iter_mut().zip(part.power.decode()) {
             *sum_w += power_w;
+        }
+        if part.node_ids.iter().any(|id| !id.is_gateway()) {
+            host_traces.push(HostTrace {
+                host_index: part.host_index,
+                power_w: part.power.decode().collect(),
+                load: part.load.decode(),
+            });
         }
         traces.batteries.extend(part.batteries.decode());
         traces.ledgers.add_ledger(part.ledgers.clone());
@@ -66,7 +81,8 @@ pub fn merge_parts(scenario: &Scenario, directories: &[PathBuf]) -> Result<Trace
         ("max_clock_round_trip_ms", max_round_trip_s * 1e3),
     ];
     (traces.figures.other).extend(figures.map(|(name, value)| (name.to_owned(), value)));
-    Ok(traces)
+    let phases = describe_phases(&traces.setpoints, &host_traces);
+    Ok(MergedRun { traces, phases })
 }
 
 /// Returns the path and content of each part by host index.

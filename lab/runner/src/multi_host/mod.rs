@@ -5,11 +5,13 @@
 
 mod clock_sync;
 mod layout;
+mod load;
 mod merge;
 mod part;
+mod phases;
 mod segments;
 
-pub use merge::merge_parts;
+pub use merge::{MergedRun, merge_parts};
 
 use crate::battery_process::BatteryProcess;
 use crate::clock::{RunClock, truncate_time};
@@ -21,6 +23,7 @@ use crate::{Interrupt, RunOptions};
 use anyhow::{Context, Result, ensure};
 use clock_sync::{ClockEstimate, ClockServer, estimate_clock_offset};
 use layout::{Layout, OPERATOR_HOST_INDEX, get_listen_address};
+use load::{CoreLoad, LoadSeries};
 use nexbridge_fleet::{
     FleetDirectory, NodeLaunch, NodeSettings, create_fleet_directory, read_manifest,
     read_secret_key,
@@ -197,14 +200,16 @@ impl MultiHostRun<'_> {
         };
 
         let stop = Interrupt::default();
-        let mut traces = std::thread::scope(|scope| {
+        let (mut traces, load) = std::thread::scope(|scope| {
             let synchronizer = scope.spawn(|| segments::sync_segment(&segment_path, &clock, &stop));
+            let sampler = scope.spawn(|| CoreLoad::record(&clock, &stop));
             let faults = execution.run_timeline();
             stop.set();
             synchronizer
                 .join()
                 .expect("`sync_segment` does not panic")?;
-            execution.finish(faults?, |_| None)
+            let load = sampler.join().expect("`record` does not panic")?;
+            anyhow::Ok((execution.finish(faults?, |_| None)?, load))
         })?;
         traces.gateway_links = gateway_links;
         traces.figures.startup_s = startup_s;
@@ -221,7 +226,7 @@ impl MultiHostRun<'_> {
         if is_operator {
             traces.save(&options.output_directory.join(OPERATOR_TRACES))?;
         }
-        self.build_part(traces, outages, clock_estimate)
+        self.build_part(traces, &load, outages, clock_estimate)
             .save(&part_path)?;
         Ok(part_path)
     }
@@ -302,6 +307,7 @@ impl MultiHostRun<'_> {
     fn build_part(
         &self,
         traces: Traces,
+        load: &CoreLoad,
         outages: Vec<(f64, f64)>,
         clock_estimate: ClockEstimate,
     ) -> Part {
@@ -317,6 +323,7 @@ impl MultiHostRun<'_> {
                 &self.sites,
                 count_power_samples(self.scenario),
             ),
+            load: LoadSeries::encode(load),
             batteries: BatterySeries::encode(&traces.batteries),
             ledgers: traces.ledgers,
             resources: traces.resources,

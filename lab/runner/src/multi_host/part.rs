@@ -1,6 +1,7 @@
 //! One host's traces as a compact file: gzipped JSON with delta-coded integer series.
 
 use super::clock_sync::ClockEstimate;
+use super::load::LoadSeries;
 use anyhow::{Context, Result};
 use flate2::Compression;
 use flate2::read::GzDecoder;
@@ -27,7 +28,7 @@ pub struct Series {
 }
 
 impl Series {
-    fn encode(resolution: f64, values: impl IntoIterator<Item = f64>) -> Self {
+    pub fn encode(resolution: f64, values: impl IntoIterator<Item = f64>) -> Self {
         let deltas = values.into_iter().scan(0, |previous, value| {
             let count = (value / resolution).round() as i64;
             Some(count - std::mem::replace(previous, count))
@@ -118,6 +119,7 @@ pub struct Part {
     /// The start and end of each period in which the host was down.
     pub outages: Vec<(f64, f64)>,
     pub power: Series,
+    pub load: LoadSeries,
     pub batteries: BatterySeries,
     pub ledgers: LedgerRows,
     pub resources: Vec<ResourceRow>,
