@@ -20,19 +20,26 @@ pub struct TestFleet {
     workspace: TempDir,
     /// UDP ports count up from this one. TCP ports: 3 gateways, then the battery simulator.
     pub first_port: u16,
+    _port_reservation: UdpSocket,
 }
 
-/// `fleet init` needs consecutive ports, so this probes ranges below the ephemeral ports.
-fn find_free_ports() -> u16 {
+/// `fleet init` needs consecutive ports, so this probes ranges below the ephemeral ports. Returns the
+/// first port, and a socket on the last UDP port, which no node uses and which excludes other tests.
+fn reserve_ports() -> (u16, UdpSocket) {
     static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
     let is_free = |port| {
         UdpSocket::bind(("127.0.0.1", port)).is_ok()
             && TcpListener::bind(("127.0.0.1", port)).is_ok()
     };
+    let reserve_range = |first_port: u16| {
+        let last_port = first_port + PORT_COUNT - 1;
+        let reservation = UdpSocket::bind(("127.0.0.1", last_port)).ok()?;
+        let is_range_free = (first_port..last_port).all(is_free);
+        is_range_free.then_some((first_port, reservation))
+    };
     (0..300)
         .map(|_| (std::process::id() * 17 + ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed)) % 300)
-        .map(|index| 20_000 + index as u16 * PORT_COUNT)
-        .find(|&first| (first..first + PORT_COUNT).all(is_free))
+        .find_map(|index| reserve_range(20_000 + index as u16 * PORT_COUNT))
         .expect("a range of ports is free")
 }
 
@@ -45,9 +52,11 @@ pub fn assert_contains(text: &str, expected_parts: &[&str]) {
 
 impl TestFleet {
     pub fn create_empty() -> Self {
+        let (first_port, port_reservation) = reserve_ports();
         Self {
             workspace: tempfile::tempdir().unwrap(),
-            first_port: find_free_ports(),
+            first_port,
+            _port_reservation: port_reservation,
         }
     }
 
