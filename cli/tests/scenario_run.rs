@@ -328,6 +328,10 @@ fn starts_nothing_for_bad_input() {
         ("127.0.0.1\n127.0.0.2:x", "line 2"),
         ("127.0.0.1\n127.0.0.1:10002", "overlap"),
         ("127.0.0.1\n127.0.0.2", "lists 2 hosts"),
+        ("127.0.0.1\n127.0.0.2 g0", "at least one without gateways"),
+        ("127.0.0.1 g7\n127.0.0.2", "no gateway g7"),
+        ("127.0.0.1 g0\n127.0.0.2 g0\n127.0.0.3", "named twice"),
+        ("127.0.0.1\n127.0.0.2 10", "found `10`"),
     ] {
         fs::write(fixture.get_path("hosts"), hosts).unwrap();
         expect_refusal(&host_arguments, expected);
@@ -351,8 +355,8 @@ fn merges_the_parts_of_several_hosts_after_one_restarts() {
     // Ports below the ephemeral range, on addresses that belong to this test.
     let reservation = UdpSocket::bind("127.0.0.1:0").unwrap();
     let [high, low] = reservation.local_addr().unwrap().port().to_be_bytes();
-    let hosts: String = (1..=4)
-        .map(|host| format!("127.{high}.{low}.{host}\n"))
+    let hosts: String = ((1..).zip(["", "", "", "", "g1"]))
+        .map(|(host, gateways)| format!("127.{high}.{low}.{host} {gateways}\n"))
         .collect();
     fs::write(fixture.get_path("hosts"), hosts).unwrap();
     let start_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 7;
@@ -363,7 +367,7 @@ fn merges_the_parts_of_several_hosts_after_one_restarts() {
         );
         fixture.build_command(&arguments).spawn().unwrap()
     };
-    let mut runners = [0, 1, 2, 3].map(start_host);
+    let mut runners = [0, 1, 2, 3, 4].map(start_host);
     let read_unix_time_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
     wait_until("time 3 s", || read_unix_time_s() >= start_unix_s + 3);
     runners[3].kill().unwrap();
@@ -378,12 +382,14 @@ fn merges_the_parts_of_several_hosts_after_one_restarts() {
 
     let check = "scenario check scenario --output output --merge";
     let text = expect_exit_code(fixture.run_command(&format!("{check} parts/0 parts/2")), 2);
-    assert!(text.contains("[1, 3] are missing"), "{text}");
+    assert!(text.contains("[1, 3, 4] are missing"), "{text}");
     expect_exit_code(fixture.run_command(&format!("{check} parts")), 0);
     let traces = fixture.load_traces();
     assert_eq!(traces.batteries.len(), 11 * SITE_COUNT);
     let phases = fs::read_to_string(fixture.get_path("output/phases.md")).unwrap();
     assert!(phases.contains("all of the 3 hosts"), "{phases}");
+    assert!(fixture.get_path("work/4/fleet/data/g1").exists());
+    assert!(!fixture.get_path("work/0/fleet/data/g1").exists());
     let final_power_w = traces.power.last().unwrap().total_power_w;
     assert!((final_power_w - 1e6).abs() < 1e4, "{final_power_w}");
     let [outage] = &traces.faults[..] else {

@@ -30,7 +30,7 @@ pub struct Arguments {
 #[derive(clap::Args)]
 #[group(requires_all = ["hosts", "host_index", "start_at"], conflicts_with_all = ["capture", "startup_time"])]
 struct HostArguments {
-    /// Run one share of the fleet; lines are HOST or HOST:FIRST_PORT, the operator's host first
+    /// Run one share of the fleet; lines are HOST or HOST:FIRST_PORT, with optional gateways such as g1; the operator's host is first
     #[arg(long, value_name = "FILE", required = false)]
     hosts: PathBuf,
     /// The index of this host in the hosts file, from 0

@@ -4,7 +4,6 @@ use crate::battery_process::BatteryProcess;
 use crate::capacity::{RESERVED_FILE_COUNT, SPAWN_BATCH_SIZE, count_cores};
 use crate::directory::{RunDirectory, copy_directory, remove_path};
 use crate::logs::open_log;
-use crate::operator::HttpPorts;
 use crate::resources::ResourceMeter;
 use crate::scheduling::{disable_address_randomization, lower_site_priority};
 use crate::{RunOptions, UnexpectedExit};
@@ -23,6 +22,7 @@ use nexbridge_types::NodeId;
 use rayon::prelude::*;
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -54,11 +54,11 @@ pub fn build_launch(
     id: NodeId,
     listen: SocketAddr,
     battery: Option<&BatteryProcess>,
-    http_ports: &HttpPorts,
+    get_http_address: impl FnOnce(u8) -> SocketAddr,
 ) -> NodeLaunch {
     let role = match id.get_gateway_index() {
         Some(gateway_index) => Role::Gateway {
-            http: http_ports.get_address(gateway_index),
+            http: get_http_address(gateway_index),
         },
         None => (battery.and_then(|battery| battery.find_site_role(id)))
             .expect("a site is on the host of its battery"),
@@ -91,6 +91,8 @@ pub struct Host<'a> {
     options: &'a RunOptions,
     directory: &'a RunDirectory,
     launches: BTreeMap<NodeId, NodeLaunch>,
+    /// Added to each gateway's command line.
+    gateway_arguments: Vec<OsString>,
     paused_ids: BTreeSet<NodeId>,
     /// The nodes of `clock_skew` faults. Only they spend CPU time on reading an offset file.
     skewed_ids: BTreeSet<NodeId>,
@@ -105,6 +107,7 @@ impl<'a> Host<'a> {
         directory: &'a RunDirectory,
         battery: Option<BatteryProcess>,
         launches: BTreeMap<NodeId, NodeLaunch>,
+        gateway_arguments: Vec<OsString>,
         scenario: &Scenario,
     ) -> Result<Self> {
         // Gateways start first, so that the sites need not elect an initiator among themselves.
@@ -116,6 +119,7 @@ impl<'a> Host<'a> {
             options,
             directory,
             launches,
+            gateway_arguments,
             paused_ids: BTreeSet::new(),
             skewed_ids: (scenario.faults.iter())
                 .filter(|fault| fault.action == FaultAction::ClockSkew)
@@ -310,7 +314,9 @@ impl<'a> Host<'a> {
         if self.skewed_ids.contains(&id) {
             (command.arg("--clock-offset-file")).arg(self.get_clock_offset_path(id));
         }
-        if !id.is_gateway() {
+        if id.is_gateway() {
+            command.args(&self.gateway_arguments);
+        } else {
             (command.arg("--saved-trace-file")).arg(self.get_saved_trace_path(id));
         }
         let grid_meter = self.battery.as_ref().and_then(|battery| battery.grid_meter);

@@ -75,6 +75,10 @@ impl Execution<'_> {
     /// Returns when every running site has saved `last_interval`, or at `deadline_s`.
     fn wait_for_settlement(&mut self, last_interval: u32, deadline_s: f64) -> Result<()> {
         (self.options.print_progress)(&format!("waiting for interval {last_interval} to settle"));
+        // A host without sites cannot see when the others' sites have saved, and they need its gateways.
+        if self.host.list_site_ids().next().is_none() {
+            return self.wait_until(deadline_s);
+        }
         let site_ids = self.host.list_site_ids();
         let mut unsettled_ids: Vec<NodeId> =
             site_ids.filter(|id| self.host.is_running(*id)).collect();

@@ -69,6 +69,14 @@ impl HttpPorts {
     pub fn get_address(&self, gateway_index: u8) -> SocketAddr {
         self.0[usize::from(gateway_index)].0
     }
+
+    pub fn build_client_options(&self) -> ClientOptions {
+        let urls = self.0.iter().map(|port| format!("http://{}", port.0));
+        ClientOptions {
+            urls: urls.collect(),
+            ..ClientOptions::default()
+        }
+    }
 }
 
 pub struct Operator {
@@ -79,12 +87,12 @@ pub struct Operator {
 }
 
 impl Operator {
-    pub fn new(ports: &HttpPorts, secret: SecretKey, parameters: &FleetParameters) -> Result<Self> {
-        let urls = ports.0.iter().map(|port| format!("http://{}", port.0));
-        let gateways = GatewayClient::new(&ClientOptions {
-            urls: urls.collect(),
-            ..ClientOptions::default()
-        })?;
+    pub fn new(
+        options: &ClientOptions,
+        secret: SecretKey,
+        parameters: &FleetParameters,
+    ) -> Result<Self> {
+        let gateways = GatewayClient::new(options)?;
         Ok(Self {
             client: OperatorClient::new(gateways.clone(), secret.clone(), parameters),
             gateways,

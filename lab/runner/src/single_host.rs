@@ -136,6 +136,7 @@ impl SingleHostRun<'_> {
             false,
         )?;
         let http_ports = HttpPorts::reserve(scenario.settings.gateway_count)?;
+        let get_http_address = |gateway_index| http_ports.get_address(gateway_index);
         let addresses = emulator.get_addresses();
         let specification = build_specification(scenario, origin_unix_s, None);
         let fleet = create_fleet_directory(&directory.get_fleet_path(), &specification, |id| {
@@ -143,15 +144,26 @@ impl SingleHostRun<'_> {
             let listen = addresses.get_listen_address(index).into();
             NodeSettings {
                 address: Some(addresses.get_relay_address(index).into()),
-                launch: Some(build_launch(id, listen, Some(&battery), &http_ports)),
+                launch: Some(build_launch(id, listen, Some(&battery), get_http_address)),
             }
         })?;
         let manifest = fleet.manifest.value;
-        let operator = Operator::new(&http_ports, fleet.operator, &manifest.parameters)?;
+        let operator = Operator::new(
+            &http_ports.build_client_options(),
+            fleet.operator,
+            &manifest.parameters,
+        )?;
         let dashboard_url = operator.get_dashboard_url().to_owned();
         let launches = fleet.nodes.into_iter().collect();
         let mut execution = Execution {
-            host: Host::start(options, directory, Some(battery), launches, scenario)?,
+            host: Host::start(
+                options,
+                directory,
+                Some(battery),
+                launches,
+                Vec::new(),
+                scenario,
+            )?,
             operator: Some(operator),
             options,
             scenario,

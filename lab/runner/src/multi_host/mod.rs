@@ -4,6 +4,7 @@
 //! same arguments, and follows the scenario on the clock of the operator's host.
 
 mod clock_sync;
+mod credentials;
 mod layout;
 mod load;
 mod merge;
@@ -18,10 +19,11 @@ use crate::clock::{RunClock, truncate_time};
 use crate::directory::{RunDirectory, remove_path};
 use crate::execution::{Execution, build_specification, list_gateway_links};
 use crate::host::{Host, build_launch, raise_file_limit_for_sites};
-use crate::operator::{HttpPorts, Operator};
+use crate::operator::Operator;
 use crate::{Interrupt, RunOptions};
 use anyhow::{Context, Result, ensure};
 use clock_sync::{ClockEstimate, ClockServer, estimate_clock_offset};
+use credentials::ApiCredentials;
 use layout::{Layout, OPERATOR_HOST_INDEX, get_listen_address};
 use load::{CoreLoad, LoadSeries};
 use nexbridge_fleet::{
@@ -166,27 +168,37 @@ impl MultiHostRun<'_> {
             )
         };
         let battery = (!self.sites.is_empty()).then(start_battery).transpose()?;
-        let http_ports = HttpPorts::reserve(scenario.settings.gateway_count)?;
         let launches = self.node_ids.iter().map(|&id| {
             let listen = get_listen_address(self.layout.nodes[&id].1);
-            (id, build_launch(id, listen, battery.as_ref(), &http_ports))
+            (id, build_launch(id, listen, battery.as_ref(), |_| listen))
         });
         let launches = launches.collect();
         if stored_estimate.is_none() {
             self.create_fleet(&launches, clock_estimate)?;
         }
+        let api_addresses = self.layout.list_gateway_addresses();
+        let credentials = ApiCredentials::derive(self.host_options.key_seed, &api_addresses)?;
+        let gateway_arguments = credentials.store_files(&directory.get_fleet_path())?;
         let (operator, gateway_links) = match is_operator {
             true => {
                 let fleet = FleetDirectory::new(directory.get_fleet_path());
                 let manifest = read_manifest(&fleet.get_manifest_path())?.value;
                 let secret = read_secret_key(&fleet.get_operator_key_path())?;
-                let operator = Operator::new(&http_ports, secret, &manifest.parameters)?;
+                let client_options = credentials.build_client_options(&api_addresses);
+                let operator = Operator::new(&client_options, secret, &manifest.parameters)?;
                 (Some(operator), list_gateway_links(&manifest))
             }
             false => (None, Vec::new()),
         };
         let mut execution = Execution {
-            host: Host::start(options, directory, battery, launches, scenario)?,
+            host: Host::start(
+                options,
+                directory,
+                battery,
+                launches,
+                gateway_arguments,
+                scenario,
+            )?,
             operator,
             options,
             scenario,

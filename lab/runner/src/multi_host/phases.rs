@@ -3,7 +3,7 @@
 use super::load::{CORE_STATES, CoreLoad, CoreTicks};
 use super::part::POWER_SAMPLES_PER_S;
 use nexbridge_scenario::SetpointRow;
-use std::fmt::Write;
+use nexbridge_scenario::check::Distribution;
 
 /// A host passes a phase when its power has first made this fraction of its step.
 const PHASES: [(&str, f64); 3] = [
@@ -11,8 +11,7 @@ const PHASES: [(&str, f64); 3] = [
     ("Half of the step", 0.5),
     ("98% of the step", 0.98),
 ];
-/// The shares of the hosts for which each phase is timed.
-const HOST_PERCENTILES: [usize; 3] = [50, 90, 100];
+const LAST_PHASE: usize = PHASES.len() - 1;
 /// A host whose step is below this fraction of the mean step is down or saturated, and is not timed.
 const MIN_STEP_FRACTION: f64 = 0.2;
 const SLOWEST_SETPOINT_COUNT: usize = 5;
@@ -27,8 +26,8 @@ pub struct HostTrace {
 
 struct SetpointPhases {
     time_s: f64,
-    /// Seconds after the setpoint, by phase and host percentile.
-    delays_s: [[f64; HOST_PERCENTILES.len()]; PHASES.len()],
+    /// Seconds after the setpoint, over the hosts.
+    delays_s: [Distribution; PHASES.len()],
     /// Of all hosts, until 90% of them have passed the last phase.
     ticks: CoreTicks,
     last_host_index: usize,
@@ -38,7 +37,7 @@ struct SetpointPhases {
 
 impl SetpointPhases {
     fn get_last_delay_s(&self) -> f64 {
-        self.delays_s[PHASES.len() - 1][HOST_PERCENTILES.len() - 1]
+        self.delays_s[LAST_PHASE].max
     }
 }
 
@@ -55,14 +54,18 @@ pub fn describe_phases(setpoints: &[SetpointRow], hosts: &[HostTrace]) -> String
     }
     text += "\n| Phase | p50 of the setpoints | p99 |\n|---|---|---|\n";
     for (phase_index, (name, _)) in PHASES.iter().enumerate() {
-        let [typical, slow] = [50, 99].map(|percentile| {
-            let delays = (0..HOST_PERCENTILES.len()).map(|column| {
-                let delays_s = rows.iter().map(|row| row.delays_s[phase_index][column]);
-                format!("{:.2}", compute_percentile(delays_s, percentile))
-            });
-            delays.collect::<Vec<_>>().join(", ")
+        let selectors: [fn(Distribution) -> f64; 3] =
+            [|hosts| hosts.p50, |hosts| hosts.p90, |hosts| hosts.max];
+        let columns = selectors.map(|select| {
+            build_distribution(rows.iter().map(|row| select(row.delays_s[phase_index])))
         });
-        writeln!(text, "| {name} | {typical} | {slow} |").expect("a string accepts any text");
+        let typical = columns.map(|column| format!("{:.2}", column.p50));
+        let slow = columns.map(|column| format!("{:.2}", column.p99));
+        text += &format!(
+            "| {name} | {} | {} |\n",
+            typical.join(", "),
+            slow.join(", ")
+        );
     }
     rows.sort_by(|left, right| right.get_last_delay_s().total_cmp(&left.get_last_delay_s()));
     let ticks = sum_ticks(rows.iter().map(|row| row.ticks));
@@ -116,31 +119,24 @@ fn measure_setpoint(time_s: f64, end_s: f64, hosts: &[HostTrace]) -> Option<Setp
             passes.push((host, delays_s));
         }
     }
-    let last_phase = PHASES.len() - 1;
     let (last_host, last_delays_s) =
-        (passes.iter()).max_by(|left, right| left.1[last_phase].total_cmp(&right.1[last_phase]))?;
-    let compute_delay_s = |phase: usize, percentile| {
-        compute_percentile(passes.iter().map(|pass| pass.1[phase]), percentile)
-    };
-    let bulk_end_s = time_s + compute_delay_s(last_phase, 90);
+        (passes.iter()).max_by(|left, right| left.1[LAST_PHASE].total_cmp(&right.1[LAST_PHASE]))?;
+    let delays_s: [_; PHASES.len()] =
+        std::array::from_fn(|phase| build_distribution(passes.iter().map(|pass| pass.1[phase])));
+    let bulk_end_s = time_s + delays_s[LAST_PHASE].p90;
     let host_ticks = (hosts.iter()).filter_map(|host| host.load.count_ticks(time_s, bulk_end_s));
-    let last_end_s = time_s + last_delays_s[last_phase];
+    let last_end_s = time_s + last_delays_s[LAST_PHASE];
     Some(SetpointPhases {
         time_s,
-        delays_s: std::array::from_fn(|phase| {
-            HOST_PERCENTILES.map(|percentile| compute_delay_s(phase, percentile))
-        }),
+        delays_s,
         ticks: sum_ticks(host_ticks),
         last_host_index: last_host.host_index,
         last_host_ticks: (last_host.load.count_ticks(time_s, last_end_s)).unwrap_or_default(),
     })
 }
 
-/// The nearest-rank percentile of at least one value.
-fn compute_percentile(values: impl Iterator<Item = f64>, percentile: usize) -> f64 {
-    let mut values: Vec<_> = values.collect();
-    values.sort_by(f64::total_cmp);
-    values[(values.len() * percentile).div_ceil(100) - 1]
+fn build_distribution(values: impl Iterator<Item = f64>) -> Distribution {
+    Distribution::new(values.collect()).expect("there is at least one value")
 }
 
 fn sum_ticks(ticks: impl Iterator<Item = CoreTicks>) -> CoreTicks {
