@@ -4,9 +4,9 @@ mod merge;
 mod scores;
 
 use anyhow::{Context, Result, ensure};
-use nexbridge_gateway::api::{HistoryTable, Status};
-use nexbridge_gateway::client::GatewayClient;
-use nexbridge_gateway::quantity::parse_time;
+use nexbridge_api::quantity::parse_time;
+use nexbridge_api::{HistoryTable, Status};
+use nexbridge_client::GatewayClient;
 use nexbridged::gateway::ConnectionArguments;
 use nexbridged::output::StandardOutput;
 use std::io::Write;
@@ -131,7 +131,7 @@ fn export_merged_table(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use nexbridge_gateway::client::ClientOptions;
+    use nexbridge_client::ClientOptions;
     use std::io::{BufRead, BufReader};
     use std::net::TcpListener;
 

@@ -2,9 +2,9 @@
 
 use crate::timed_input::TimedInput;
 use anyhow::{Context, Result, ensure};
-use nexbridge_gateway::client::{Hold, HoldEnd, OperatorClient, Receipt, Submission};
-use nexbridge_gateway::quantity::{format_quantity, parse_power};
-use nexbridge_gateway::view::MAX_LIFETIME;
+use nexbridge_api::quantity::{format_quantity, parse_power};
+use nexbridge_client::{Hold, HoldEnd, OperatorClient, Receipt, Submission};
+use nexbridge_commands::MAX_LIFETIME;
 use nexbridge_node::read_clock;
 use nexbridge_types::{FleetParameters, GatewaySet, Instant, NodeId, Power};
 use nexbridged::gateway::{OperatorArguments, parse_hold};

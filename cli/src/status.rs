@@ -1,10 +1,10 @@
 //! `nexbridge status`.
 
 use anyhow::Result;
-use nexbridge_gateway::api::{
+use nexbridge_api::quantity::{format_quantity, format_time};
+use nexbridge_api::{
     BalancingState, OutageCause, OutageList, SettlementProgress, Severity, Status,
 };
-use nexbridge_gateway::quantity::{format_quantity, format_time};
 use nexbridge_gateway::view::NEVER_MS;
 use nexbridged::gateway::ConnectionArguments;
 use std::process::ExitCode;

@@ -1,6 +1,6 @@
 //! Tells when the bytes of a pipe were written, which may be long before a paused process reads them.
 
-use nexbridge_gateway::view::CONCURRENCY_WINDOW_MS;
+use nexbridge_commands::CONCURRENCY_WINDOW_MS;
 use nexbridge_types::Instant;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::io::{self, Read};

@@ -2,6 +2,8 @@
 
 use super::{DirectoryArgument, parse_public_key};
 use anyhow::{Context, Result, ensure};
+use nexbridge_api::Status;
+use nexbridge_client::GatewayClient;
 use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::build::FIRST_REVISION;
 use nexbridge_fleet::change::{Change, list_underconnected_sites};
@@ -12,8 +14,6 @@ use nexbridge_fleet::version_1::is_version_1;
 use nexbridge_fleet::{
     FleetDirectory, FleetSettings, generate_secret_key, read_current_manifest, write_secret_key,
 };
-use nexbridge_gateway::api::Status;
-use nexbridge_gateway::client::GatewayClient;
 use nexbridge_settlement::Schedule;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{FleetTime, Member, NodeId};

@@ -2,10 +2,10 @@
 
 use super::change::{ChangeOptions, commit_locked_change};
 use anyhow::{Result, ensure};
+use nexbridge_client::GatewayClient;
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::Change;
-use nexbridge_gateway::client::GatewayClient;
 use nexbridge_settlement::gateway::{MAX_READ_INDEX_AGE, Membership, is_quorum};
 use nexbridge_types::{GatewaySet, NodeId};
 use std::time::{Duration, Instant};

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use csv::StringRecord;
-use nexbridge_gateway::api::HistoryTable;
+use nexbridge_api::HistoryTable;
 use std::io::{Read, Write};
 
 /// Gateways without an outage differ by up to this many measured seconds in an hour.

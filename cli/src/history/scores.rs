@@ -1,7 +1,7 @@
 //! Computes the score of an hour that no gateway has measured completely from the merged power rows.
 
 use anyhow::Result;
-use nexbridge_gateway::quantity::parse_time;
+use nexbridge_api::quantity::parse_time;
 use serde::{Deserialize, Serialize};
 use std::io::Write;
 use std::ops::Range;

@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::{Offset, TimeZone};
-use nexbridge_gateway::quantity::find_named_zone;
+use nexbridge_api::quantity::find_named_zone;
 use nexbridge_settlement::{Interval, Schedule};
 use nexbridge_types::FleetTime;
 use std::collections::{BTreeMap, BTreeSet};

@@ -2,9 +2,9 @@
 
 use crate::harness::{RATINGS, TestFleet, wait_until};
 use crate::support::send_signal;
+use nexbridge_api::OutageList;
 use nexbridge_fleet::ProcessSet;
 use nexbridge_fleet::host::HostPlan;
-use nexbridge_gateway::api::OutageList;
 use nexbridge_types::NodeId;
 use serde_json::Value;
 use std::fs;

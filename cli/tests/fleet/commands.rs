@@ -1,7 +1,7 @@
 //! The command path under contention and faults, the stop, and the history.
 
 use crate::harness::{TestFleet, assert_contains, send_signal, wait_until};
-use nexbridge_gateway::api::Status;
+use nexbridge_api::Status;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Stdio};

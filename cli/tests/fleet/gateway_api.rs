@@ -1,9 +1,9 @@
 //! A running gateway's HTTP API: replay protection, access control and the event stream.
 
 use crate::harness::{TestFleet, assert_contains, wait_until};
+use nexbridge_api::{OutageList, Refusal, RefusalCode, SetpointRequest};
 use nexbridge_fleet::host::HostPlan;
 use nexbridge_fleet::{read_manifest, read_secret_key};
-use nexbridge_gateway::api::{OutageList, Refusal, RefusalCode, SetpointRequest};
 use nexbridge_types::{FleetTime, Power, Setpoint, Signed};
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};

@@ -1,9 +1,9 @@
 //! A fleet in a temporary working directory, on free loopback ports.
 
 pub use crate::support::{send_signal, wait_until};
+use nexbridge_api::Status;
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::host::HostPlan;
-use nexbridge_gateway::api::Status;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 use std::fs;

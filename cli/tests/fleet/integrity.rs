@@ -6,9 +6,9 @@ use nexbridge_battery::{
     DriverOptions, MeterReader,
 };
 use nexbridge_battery_simulator::BatteryServer;
+use nexbridge_client::{ClientOptions, GatewayClient};
 use nexbridge_fleet::ProcessSet;
 use nexbridge_fleet::host::HostPlan;
-use nexbridge_gateway::client::{ClientOptions, GatewayClient};
 use nexbridge_node::read_clock;
 use nexbridge_types::Power;
 use std::net::{Ipv4Addr, SocketAddr};

@@ -1,8 +1,8 @@
 //! A site's life as docs/site-owner.md and docs/control-room.md describe it.
 
 use crate::harness::{RATINGS, TestFleet, assert_contains, wait_until};
+use nexbridge_api::{OutageCause, OutageList};
 use nexbridge_fleet::ProcessSet;
-use nexbridge_gateway::api::{OutageCause, OutageList};
 use serde_json::Value;
 use std::fs;
 

@@ -2,9 +2,9 @@
 
 use crate::harness::{TestFleet, wait_until};
 use crate::support::send_signal;
+use nexbridge_api::{OutageCause, OutageList};
 use nexbridge_fleet::ProcessSet;
 use nexbridge_fleet::host::{HostPlan, find_supervisor};
-use nexbridge_gateway::api::{OutageCause, OutageList};
 use std::fs;
 use std::io::Write;
 use std::net::UdpSocket;

@@ -1,10 +1,10 @@
 //! The gateways' settlement log and prices, on real processes.
 
 use crate::harness::{TestFleet, assert_contains, wait_until};
+use nexbridge_api::quantity::format_time;
+use nexbridge_api::settlement::SettlementState;
+use nexbridge_client::{ClientOptions, GatewayClient};
 use nexbridge_fleet::host::HostPlan;
-use nexbridge_gateway::api::settlement::SettlementState;
-use nexbridge_gateway::client::{ClientOptions, GatewayClient};
-use nexbridge_gateway::quantity::format_time;
 use nexbridge_settlement::{Acknowledgement, Schedule};
 use nexbridge_types::NodeId;
 use std::fs;

@@ -1,8 +1,8 @@
 //! `nexbridge prices` against real gateways.
 
 use crate::harness::{TestFleet, assert_contains, wait_until};
+use nexbridge_api::quantity::format_time;
 use nexbridge_fleet::host::HostPlan;
-use nexbridge_gateway::quantity::format_time;
 use std::fs;
 
 fn start_log(fleet: &TestFleet) {

@@ -2,11 +2,11 @@
 
 use crate::site::resolve_address;
 use anyhow::{Context, Result, ensure};
+use nexbridge_api::Status;
 use nexbridge_battery::{DEFAULT_METER_DEVICE, DeviceAddress, DeviceDescription, PowerSign};
+use nexbridge_client::{ClientOptions, GatewayClient, OperatorClient};
 use nexbridge_fleet::files::read_fleet_parameters;
 use nexbridge_fleet::{FleetDirectory, read_manifest, read_secret_key};
-use nexbridge_gateway::api::Status;
-use nexbridge_gateway::client::{ClientOptions, GatewayClient, OperatorClient};
 use nexbridge_gateway::server::{
     GatewayOptions, HttpOptions, TlsFiles, URL_FILE_NAME, read_access_token, run_gateway,
 };

@@ -1,7 +1,7 @@
 //! `nexbridge iec104`.
 
 use crate::gateway::{OperatorArguments, parse_hold};
-use nexbridge_gateway::station::{StationOptions, run_station};
+use nexbridge_iec104::{StationOptions, run_station};
 use std::net::{IpAddr, SocketAddr};
 use std::process::ExitCode;
 use std::time::Duration;

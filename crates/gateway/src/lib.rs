@@ -1,13 +1,7 @@
-//! The gateway, its HTTP API and the operator's clients.
+//! The gateway.
 //!
 //! [`view`] derives the status and admits setpoints without I/O.
-//! [`server`] runs a mesh node without a battery and serves the types of [`api`]. [`client`] talks
-//! to all gateways at once. [`station`] translates IEC 60870-5-104 to the client.
+//! [`server`] runs a mesh node without a battery and serves the types of [`nexbridge_api`].
 
-pub mod api;
-pub mod client;
-mod http_server;
-pub mod quantity;
 pub mod server;
-pub mod station;
 pub mod view;

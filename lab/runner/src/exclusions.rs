@@ -1,6 +1,6 @@
 //! Turns the verdicts in a gateway's status into rows of `exclusions.csv`.
 
-use nexbridge_gateway::api::{self, Status};
+use nexbridge_api::{self as api, Status};
 use nexbridge_scenario::traces::{ExclusionKind, ExclusionRow};
 use nexbridge_types::NodeId;
 

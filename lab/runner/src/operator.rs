@@ -3,8 +3,8 @@
 use crate::clock::{RunClock, truncate_time};
 use crate::{Interrupt, RunOptions, record_exclusions};
 use anyhow::Result;
-use nexbridge_gateway::api::{BalancingState, Status};
-use nexbridge_gateway::client::{
+use nexbridge_api::{BalancingState, Status};
+use nexbridge_client::{
     ClientOptions, GatewayClient, OperatorClient, RENEWAL_INTERVAL, Receipt, Submission,
 };
 use nexbridge_scenario::Scenario;

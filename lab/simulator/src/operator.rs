@@ -1,8 +1,8 @@
 //! The operator's client, which signs the scenario's setpoints and polls the status.
 
 use crate::clock::NEVER;
-use nexbridge_gateway::api::Status;
-use nexbridge_gateway::client::Receipt;
+use nexbridge_api::Status;
+use nexbridge_client::Receipt;
 use nexbridge_runner::{SETPOINT_LIFETIME, convert_status};
 use nexbridge_scenario::traces::StatusRow;
 use nexbridge_settlement::gateway::{PriceChange, PriceList};

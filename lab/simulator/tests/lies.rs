@@ -1,6 +1,6 @@
 //! One dishonest site in a simulated fleet.
 
-use nexbridge_gateway::api::Status;
+use nexbridge_api::Status;
 use nexbridge_scenario::check::{Report, Verdict, check_promises};
 use nexbridge_scenario::traces::{ExclusionKind, Traces};
 use nexbridge_scenario::{

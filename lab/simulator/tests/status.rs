@@ -1,6 +1,6 @@
 //! The figures that the control room bids on, against what a simulated fleet then delivers.
 
-use nexbridge_gateway::api::{Status, SustainablePower};
+use nexbridge_api::{Status, SustainablePower};
 use nexbridge_scenario::{
     Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, SetpointRow, Settings,
     generate_scenario,

@@ -2,10 +2,10 @@
 
 use super::compute_amounts;
 use crate::harness::{TestFleet, assert_contains, wait_until};
+use nexbridge_api::Status;
 use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::Change;
 use nexbridge_fleet::read_manifest;
-use nexbridge_gateway::api::Status;
 use nexbridge_types::{FleetTime, NodeId};
 use std::fs;
 use std::process::Command;

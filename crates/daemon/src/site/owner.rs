@@ -2,7 +2,7 @@
 
 use super::status::{describe_battery, describe_limits, print_status};
 use anyhow::{Context, Result, ensure};
-use nexbridge_gateway::quantity::parse_power;
+use nexbridge_api::quantity::parse_power;
 use nexbridge_site::SettingsChange;
 use nexbridge_site::backup::{back_up_site, restore_site};
 use nexbridge_site::control::{Request, SiteStatus, send_request};

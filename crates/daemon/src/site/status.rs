@@ -1,7 +1,7 @@
 //! The output of `nexbridge site status`.
 
 use anyhow::Result;
-use nexbridge_gateway::quantity::format_quantity;
+use nexbridge_api::quantity::format_quantity;
 use nexbridge_ledger::format_time;
 use nexbridge_ledger::{ErrorKind, LedgerReader};
 use nexbridge_site::OwnerSettings;

@@ -1,13 +1,12 @@
 //! Who may use the HTTP API.
 
-use crate::api::{Refusal, RefusalCode};
-use crate::client::is_loopback_host;
 use anyhow::{Context, Result, ensure};
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use headers::authorization::{Basic, Bearer};
 use headers::{Authorization, HeaderMapExt, Host};
+use nexbridge_api::{ErrorResponse, Refusal, RefusalCode, is_loopback_host};
 use std::path::Path;
 
 const MIN_TOKEN_LENGTH: usize = 24;
@@ -36,7 +35,7 @@ pub(super) async fn check_access(
     State(policy): State<AccessPolicy>,
     request: Request,
     next: Next,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorResponse> {
     let headers = request.headers();
     match policy {
         AccessPolicy::Loopback => {
@@ -45,7 +44,7 @@ pub(super) async fn check_access(
                 .is_some_and(|host| is_loopback_host(host.hostname()))
             {
                 let message = "without an access token, the Host header must be localhost or a loopback address";
-                return Err(Refusal::new(RefusalCode::Forbidden, message));
+                return Err(ErrorResponse(Refusal::new(RefusalCode::Forbidden, message)));
             }
         }
         AccessPolicy::Token(expected_hash) => {
@@ -55,10 +54,10 @@ pub(super) async fn check_access(
             let token = (bearer.as_ref().map(|bearer| bearer.token()))
                 .or(basic.as_ref().map(|basic| basic.password()));
             if token.is_none_or(|token| blake3::hash(token.as_bytes()) != expected_hash) {
-                return Err(Refusal::new(
+                return Err(ErrorResponse(Refusal::new(
                     RefusalCode::Unauthenticated,
                     "the access token is missing or wrong",
-                ));
+                )));
             }
         }
     }

@@ -2,9 +2,9 @@
 //! threads, so that jobs that wait for a hung disk delay no other class.
 
 use super::state::GatewayState;
-use crate::api::{Refusal, RefusalCode};
 use axum::Json;
 use axum::response::{IntoResponse, Response};
+use nexbridge_api::{ErrorResponse, Refusal, RefusalCode};
 use serde::Serialize;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
@@ -50,7 +50,7 @@ pub(super) async fn run_blocking<T: Serialize>(
     state: Arc<GatewayState>,
     class: JobClass,
     job: impl FnOnce(&GatewayState) -> anyhow::Result<T> + Send + 'static,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorResponse> {
     let error_code = match class {
         JobClass::HistoryRead | JobClass::OutageList => RefusalCode::Unavailable,
         JobClass::ManifestUpdate => RefusalCode::InvalidRequest,
@@ -58,5 +58,5 @@ pub(super) async fn run_blocking<T: Serialize>(
     let job_state = state.clone();
     let build_response = move || job(&job_state).map(|body| Json(body).into_response());
     (state.thread_quotas.run_job(class, build_response).await)
-        .map_err(|error| Refusal::new(error_code, format!("{error:#}")))
+        .map_err(|error| ErrorResponse(Refusal::new(error_code, format!("{error:#}"))))
 }

@@ -3,10 +3,13 @@
 use super::history::{CommandRecord, Record};
 use super::routes::{SharedState, read_body};
 use super::state::GatewayState;
-use crate::api::{Acknowledgement, Refusal, RefusalCode, SetpointRequest, StopRequest};
 use axum::Json;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header;
+use nexbridge_api::{
+    Acknowledgement, ErrorResponse, Refusal, RefusalCode, SetpointRequest, StopRequest,
+    get_variant_name,
+};
 use nexbridge_node::UnconfirmedOrder;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
@@ -62,12 +65,12 @@ impl RecentCommands {
 pub(super) async fn submit_setpoint(
     State(state): SharedState,
     request: Request,
-) -> Result<Json<Acknowledgement>, Refusal> {
+) -> Result<Json<Acknowledgement>, ErrorResponse> {
     let received_at = Instant::now();
     let outcome = forward_setpoint(&state, request).await;
     let refusal_code = outcome.as_ref().err().map(|refusal| refusal.code);
     (state.metrics).record_setpoint(refusal_code, received_at.elapsed());
-    outcome.map(Json)
+    Ok(Json(outcome?))
 }
 
 async fn forward_setpoint(
@@ -159,13 +162,14 @@ async fn wait_for_delivery(state: &Arc<GatewayState>, sequence: u64) -> bool {
 pub(super) async fn submit_stop_order(
     State(state): SharedState,
     request: Request,
-) -> Result<Json<Acknowledgement>, Refusal> {
+) -> Result<Json<Acknowledgement>, ErrorResponse> {
     let source = describe_source(&request);
     let request = read_json::<StopRequest>(request).await?;
     // A task of its own outlives the connection, so that every accepted order is logged.
     (tokio::spawn(execute_stop_order(state, request, source)).await)
         .map_err(|error| Refusal::new(RefusalCode::Unavailable, error.to_string()))?
         .map(Json)
+        .map_err(ErrorResponse)
 }
 
 async fn execute_stop_order(
@@ -293,7 +297,7 @@ fn describe_outcome(outcome: &Result<Acknowledgement, Refusal>) -> String {
     match outcome {
         Ok(acknowledgement) if acknowledgement.holds_command => "delivered".into(),
         Ok(_) => "accepted_without_majority".into(),
-        Err(refusal) => refusal.code.get_name(),
+        Err(refusal) => get_variant_name(refusal.code),
     }
 }
 

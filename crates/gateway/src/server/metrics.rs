@@ -1,6 +1,6 @@
 //! Prometheus metrics. Gauges of measured figures are absent until the first round has finished.
 
-use crate::api::{BalancingState, RefusalCode, Severity, Status};
+use nexbridge_api::{BalancingState, RefusalCode, Severity, Status, get_variant_name};
 use nexbridge_protocol::Counters;
 use prometheus::{
     Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGaugeVec, Opts, Registry,
@@ -53,7 +53,7 @@ impl RequestMetrics {
     }
 
     fn get_outcome_counter(&self, refusal_code: Option<RefusalCode>) -> IntCounter {
-        let outcome = refusal_code.map_or("accepted".into(), RefusalCode::get_name);
+        let outcome = refusal_code.map_or("accepted".into(), get_variant_name);
         self.outcomes.with_label_values(&[outcome])
     }
 

@@ -4,8 +4,8 @@
 use super::history::Record;
 use super::state::{GatewayState, Notification};
 use super::tls::Certificate;
-use crate::api::{Event, EventKind};
-use crate::quantity::format_time;
+use nexbridge_api::quantity::format_time;
+use nexbridge_api::{Event, EventKind};
 use nexbridge_node::read_clock;
 use nexbridge_protocol::Node;
 use nexbridge_types::Instant;

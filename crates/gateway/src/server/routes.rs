@@ -5,15 +5,15 @@ use super::blocking::{JobClass, run_blocking};
 use super::dashboard::build_dashboard_router;
 use super::state::{GatewayState, Notification};
 use super::{commands, history, settlement};
-use crate::api::{ManifestReceipt, OutageList, Refusal, RefusalCode, Status};
 use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::header;
 use axum::response::{IntoResponse, Response, Sse, sse};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use futures_util::{Stream, StreamExt, stream};
+use nexbridge_api::{ErrorResponse, ManifestReceipt, OutageList, Refusal, RefusalCode, Status};
 use nexbridge_fleet::update::MAX_UPDATE_LENGTH;
 use nexbridge_node::read_clock;
 use serde::Deserialize;
@@ -83,37 +83,6 @@ pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Ro
         .with_state(state)
 }
 
-impl IntoResponse for Refusal {
-    fn into_response(self) -> Response {
-        let status = match self.code {
-            RefusalCode::InvalidRequest | RefusalCode::ExceedsRating => StatusCode::BAD_REQUEST,
-            RefusalCode::Timeout => StatusCode::REQUEST_TIMEOUT,
-            RefusalCode::Unauthenticated => StatusCode::UNAUTHORIZED,
-            RefusalCode::Forbidden => StatusCode::FORBIDDEN,
-            RefusalCode::StaleSequence
-            | RefusalCode::StaleTime
-            | RefusalCode::StaleGateways
-            | RefusalCode::Stopped => StatusCode::CONFLICT,
-            RefusalCode::RateLimited => StatusCode::TOO_MANY_REQUESTS,
-            RefusalCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-        };
-        let mut response = (status, Json(self)).into_response();
-        if status == StatusCode::UNAUTHORIZED {
-            response.headers_mut().insert(
-                header::WWW_AUTHENTICATE,
-                HeaderValue::from_static("Basic realm=\"nexbridge\""),
-            );
-        }
-        response
-    }
-}
-
-impl From<QueryRejection> for Refusal {
-    fn from(rejection: QueryRejection) -> Self {
-        build_invalid_request(rejection.body_text())
-    }
-}
-
 fn build_invalid_request(message: String) -> Refusal {
     Refusal::new(RefusalCode::InvalidRequest, message)
 }
@@ -159,7 +128,7 @@ struct OutageParameters {
 async fn get_outages(
     State(state): SharedState,
     query: Result<Query<OutageParameters>, QueryRejection>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorResponse> {
     let limit = query?.limit.unwrap_or(usize::MAX);
     run_blocking(state, JobClass::OutageList, move |state| {
         Ok(state.lock_view().build_outage_list(read_clock(), limit))
@@ -177,14 +146,14 @@ async fn get_outages(
 ))]
 async fn stream_events(
     State(state): SharedState,
-) -> Result<Sse<impl Stream<Item = Result<sse::Event, axum::Error>>>, Refusal> {
+) -> Result<Sse<impl Stream<Item = Result<sse::Event, axum::Error>>>, ErrorResponse> {
     if state.notifications.receiver_count() >= MAX_SUBSCRIBER_COUNT {
-        return Err(Refusal::new(
+        return Err(ErrorResponse(Refusal::new(
             RefusalCode::Unavailable,
             format!("the limit is {MAX_SUBSCRIBER_COUNT} subscribers"),
-        ));
+        )));
     }
-    let later = crate::http_server::stream_broadcast(state.notifications.subscribe());
+    let later = nexbridge_http_server::stream_broadcast(state.notifications.subscribe());
     let first = stream::iter([Notification::Status(Arc::new(state.build_status()))]);
     Ok(Sse::new(first.chain(later).map(
         |notification| match notification {
@@ -204,7 +173,7 @@ async fn stream_events(
 async fn submit_manifest_update(
     State(state): SharedState,
     request: Request,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorResponse> {
     let update = read_body(request, MAX_UPDATE_LENGTH, MANIFEST_BODY_TIMEOUT).await?;
     run_blocking(state, JobClass::ManifestUpdate, move |state| {
         Ok(ManifestReceipt {
@@ -216,7 +185,7 @@ async fn submit_manifest_update(
 
 /// Get Prometheus metrics
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The Prometheus text format", content_type = "text/plain", body = String)))]
-async fn get_metrics(State(state): SharedState) -> Result<impl IntoResponse, Refusal> {
+async fn get_metrics(State(state): SharedState) -> Result<impl IntoResponse, ErrorResponse> {
     let counters = *state.lock_counters();
     let text = (state
         .metrics

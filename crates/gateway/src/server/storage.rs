@@ -1,8 +1,8 @@
 //! The small files in a gateway's data directory. One thread writes them, so no request waits for the disk.
 
-use crate::api::Outage;
 use crate::view::{WatchdogTimeouts, Watermark};
 use anyhow::{Context, Result};
+use nexbridge_api::Outage;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::path::{Path, PathBuf};

@@ -4,24 +4,16 @@
 //! The watermark is stored after forwarding. A crash in between is covered by refusing commands
 //! that were issued before the gateway started. See `journal/setpoint-replay-protection.md`.
 
-use super::compute_max_sequence;
-use crate::api::{Refusal, RefusalCode};
-use crate::quantity::format_quantity;
+use nexbridge_api::quantity::format_quantity;
+use nexbridge_api::{Refusal, RefusalCode};
+use nexbridge_commands::{
+    CONCURRENCY_WINDOW_MS, MAX_COMMAND_AGE, MAX_LIFETIME, SEQUENCE_STRIDE, compute_max_sequence,
+};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, Setpoint, StopOrder, StopState};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Bounds how long gateways that are cut off can deliver a setpoint that the others have not seen.
-pub const MAX_LIFETIME: Duration = Duration::from_secs(30);
-/// A client waits longer than this for an answer, so no gateway accepts a command after its client
-/// has given up, however long the request has waited in a socket.
-pub const MAX_COMMAND_AGE: Duration = Duration::from_secs(2);
-/// A command advances the sequence by at least this and a renewal by 1, so that the renewals of a
-/// superseded client do not overtake a newer command.
-pub const SEQUENCE_STRIDE: u64 = 1_000;
-/// Commands that are closer than this are concurrent, because clients know the fleet time no better.
-pub const CONCURRENCY_WINDOW_MS: u64 = 200;
 const MAX_FUTURE_MS: u64 = 5_000;
 /// A release that is dated ahead would end a stop that a cut-off gateway accepts meanwhile.
 const MAX_RELEASE_LEAD_MS: u64 = 300;

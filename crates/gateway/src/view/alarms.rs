@@ -1,7 +1,7 @@
 //! The conditions of a status that need the operator's attention.
 
-use crate::api::{Alarm, Severity, Status};
-use crate::quantity::format_quantity;
+use nexbridge_api::quantity::format_quantity;
+use nexbridge_api::{Alarm, Severity, Status};
 
 /// The most severe come first. The dashboard and `nexbridge status` show the same list.
 pub(super) fn list_alarms(status: &Status) -> Vec<Alarm> {

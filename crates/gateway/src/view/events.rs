@@ -1,9 +1,9 @@
 //! Turns changes of the status into events.
 
-use super::MAX_COMMAND_AGE;
 use super::shortfall::{MeasuredCommand, SHORTFALL_DELAY, ShortfallTimer, Tolerance};
-use crate::api::{Event, EventKind, Status};
-use crate::quantity::format_quantity;
+use nexbridge_api::quantity::format_quantity;
+use nexbridge_api::{Event, EventKind, Status};
+use nexbridge_commands::MAX_COMMAND_AGE;
 use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId, Power, StopOrder};
 use std::collections::BTreeMap;
 use std::time::Duration;

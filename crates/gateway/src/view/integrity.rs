@@ -1,6 +1,6 @@
 //! The audit's part of the status.
 
-use crate::api::{Alarm, Exclusion, ExclusionKind, Severity, Status};
+use nexbridge_api::{Alarm, Exclusion, ExclusionKind, Severity, Status};
 use nexbridge_audit::{AuditStatus, POWER_CAP, Sanction, Verdict};
 
 pub(super) fn add_audit_status(status: &mut Status, audit: &AuditStatus) {

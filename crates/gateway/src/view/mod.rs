@@ -11,16 +11,13 @@ mod shortfall;
 mod status;
 mod submission;
 
-pub use admission::{
-    CONCURRENCY_WINDOW_MS, MAX_COMMAND_AGE, MAX_LIFETIME, SEQUENCE_STRIDE, Watermark,
-};
+pub use admission::Watermark;
 pub use roster::{NEVER_MS, WatchdogTimeouts};
-pub use submission::compute_max_sequence;
 
-use crate::api::{Acknowledgement, Event, Outage, Refusal, RefusalCode, SettlementProgress};
 use admission::Admission;
 use commands::CommandTimeline;
 use events::EventDetector;
+use nexbridge_api::{Acknowledgement, Event, Outage, Refusal, RefusalCode, SettlementProgress};
 use nexbridge_audit::AuditHandle;
 use nexbridge_dispatch::{READING_AGE, discount_sustainable_power};
 use nexbridge_membership::CensusResult;

@@ -1,6 +1,6 @@
 //! The sites that are not in service, since when, and why.
 
-use crate::api::{Event, EventKind, Outage, OutageCause, VersionCount};
+use nexbridge_api::{Event, EventKind, Outage, OutageCause, VersionCount};
 use nexbridge_membership::{SiteReport, SiteState};
 use nexbridge_types::{FleetTime, Manifest, Nameplate, NodeId};
 use std::collections::BTreeMap;

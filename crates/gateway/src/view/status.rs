@@ -5,7 +5,7 @@ use super::coarse_power::coarsen_power;
 use super::integrity::add_audit_status;
 use super::shortfall::Tolerance;
 use super::{FleetView, Round};
-use crate::api::{
+use nexbridge_api::{
     ActiveSetpoint, ActiveStop, BalancingState, OutageList, SettlementProgress, Status,
     SustainablePower,
 };

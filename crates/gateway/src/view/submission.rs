@@ -1,20 +1,14 @@
 //! What an operator's request must satisfy beyond its signed fields' validity, and what the answer may claim.
 
-use super::{FleetView, MAX_COMMAND_AGE, SEQUENCE_STRIDE};
-use crate::api::{Refusal, RefusalCode};
+use super::FleetView;
+use nexbridge_api::{Refusal, RefusalCode};
+use nexbridge_commands::{MAX_COMMAND_AGE, SEQUENCE_STRIDE, compute_max_sequence};
 use nexbridge_protocol::Node;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{FleetTime, GatewaySet, Instant, StopOrder};
 
-/// As much as `issued_at_ms` may be ahead.
-const MAX_SEQUENCE_LEAD_US: u64 = 5_000_000;
 /// The start of the year 2200. It bounds the date, and so the sequence, of a stop that no clock can check.
 const MAX_STOP_TIME: FleetTime = FleetTime(7_258_118_400_000);
-
-/// A higher sequence would outrank the commands that other clients give after it.
-pub fn compute_max_sequence(time: FleetTime, highest_sequence: u64) -> u64 {
-    (highest_sequence.max(time.0.saturating_mul(1000))).saturating_add(MAX_SEQUENCE_LEAD_US)
-}
 
 impl FleetView {
     /// For a setpoint or a release. A stop is accepted from any clock.

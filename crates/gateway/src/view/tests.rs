@@ -4,7 +4,7 @@ mod shortfall;
 mod sustainable;
 
 use super::*;
-use crate::api::{BalancingState, Severity, Status};
+use nexbridge_api::{BalancingState, Severity, Status};
 use nexbridge_fixtures::{OPERATOR_SECRET, SITE_CAPACITY_WH, build_manifest, build_setpoint};
 use nexbridge_types::{Energy, Power};
 

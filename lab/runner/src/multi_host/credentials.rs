@@ -1,7 +1,7 @@
 //! The TLS certificate and the access token of gateways that the operator reaches over the network.
 
 use anyhow::Result;
-use nexbridge_gateway::client::ClientOptions;
+use nexbridge_client::ClientOptions;
 use rcgen::{CertificateParams, KeyPair, PKCS_ED25519};
 use std::ffi::OsString;
 use std::fs;

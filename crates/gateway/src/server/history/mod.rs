@@ -6,10 +6,10 @@ mod repair;
 pub(super) mod routes;
 mod scores;
 
-use crate::api::{
+use anyhow::{Context, Result};
+use nexbridge_api::{
     Event, EventKind, HistoryTable, HourlyScore, PowerSample, Status, get_variant_name,
 };
-use anyhow::{Context, Result};
 use repair::{RepairState, is_caused_by_corruption, repair_history};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, params};

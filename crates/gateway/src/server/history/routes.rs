@@ -1,8 +1,5 @@
 //! The routes that read the history.
 
-use crate::api::{
-    Event, HistoryTable, HourlyScore, PowerSample, Refusal, RefusalCode, get_variant_name,
-};
 use crate::server::blocking::{JobClass, run_blocking};
 use crate::server::routes::SharedState;
 use axum::body::Body;
@@ -11,6 +8,10 @@ use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
+use nexbridge_api::{
+    ErrorResponse, Event, HistoryTable, HourlyScore, PowerSample, Refusal, RefusalCode,
+    get_variant_name,
+};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -43,7 +44,7 @@ pub struct PowerParameters {
 pub async fn get_power_history(
     State(state): SharedState,
     query: Result<Query<PowerParameters>, QueryRejection>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorResponse> {
     let duration_s = query?.duration_s.unwrap_or(DEFAULT_DURATION_S);
     let duration_s = check_limit("duration_s", duration_s, MAX_DURATION_S)?;
     let step_ms = u64::from(duration_s.div_ceil(MAX_SAMPLE_COUNT).max(1)) * 1000;
@@ -72,7 +73,7 @@ pub struct EventParameters {
 pub async fn get_event_history(
     State(state): SharedState,
     query: Result<Query<EventParameters>, QueryRejection>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorResponse> {
     let Query(parameters) = query?;
     let limit = check_limit(
         "limit",
@@ -100,7 +101,7 @@ pub struct ScoreParameters {
 pub async fn get_scores(
     State(state): SharedState,
     query: Result<Query<ScoreParameters>, QueryRejection>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorResponse> {
     let limit = check_limit(
         "limit",
         query?.limit.unwrap_or(DEFAULT_ROW_COUNT),
@@ -132,7 +133,7 @@ pub struct ExportParameters {
 pub async fn export_history(
     State(state): SharedState,
     query: Result<Query<ExportParameters>, QueryRejection>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorResponse> {
     let Query(parameters) = query?;
     let table = parameters.table.unwrap_or(HistoryTable::Power);
     let now_ms = state.build_status().fleet_time_ms as i64;

@@ -1,16 +1,16 @@
 //! The HTTP handlers for prices, headers and receipts.
 
 use super::disk::DiskStore;
-use crate::api::settlement::{
-    HeaderSummary, PriceReceipt, PriceRequest, PriceRow, SettlementState, SettlementStatus,
-};
-use crate::api::{Refusal, RefusalCode};
 use crate::server::routes::{SharedState, read_body};
 use crate::server::state::GatewayState;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::routing::get;
 use axum::{Json, Router};
+use nexbridge_api::settlement::{
+    HeaderSummary, PriceReceipt, PriceRequest, PriceRow, SettlementState, SettlementStatus,
+};
+use nexbridge_api::{ErrorResponse, Refusal, RefusalCode};
 use nexbridge_node::read_clock;
 use nexbridge_settlement::gateway::{Pool, PriceError, PriceList, PriceOutcome, Queries};
 use nexbridge_settlement::{Interval, Period, Schedule, encode};
@@ -131,7 +131,7 @@ pub(in crate::server) async fn get_settlement_status(
 ))]
 pub(in crate::server) async fn get_prices(
     State(state): SharedState,
-) -> Result<Json<Vec<PriceRow>>, Refusal> {
+) -> Result<Json<Vec<PriceRow>>, ErrorResponse> {
     let changes = read_rows(&state, |queries| queries.list_prices(usize::MAX)).await?;
     Ok(Json(changes.into_iter().map(PriceRow::from).collect()))
 }
@@ -148,7 +148,7 @@ pub(in crate::server) async fn get_prices(
 pub(in crate::server) async fn submit_prices(
     State(state): SharedState,
     request: Request,
-) -> Result<Json<PriceReceipt>, Refusal> {
+) -> Result<Json<PriceReceipt>, ErrorResponse> {
     let body = read_body(request, MAX_PRICE_REQUEST_LENGTH, ANSWER_TIMEOUT).await?;
     let request: PriceRequest = serde_json::from_slice(&body)
         .map_err(|error| Refusal::new(RefusalCode::InvalidRequest, error.to_string()))?;
@@ -174,13 +174,13 @@ pub(in crate::server) async fn submit_prices(
         PriceOutcome::Outdated => Ok(Json(PriceReceipt {
             first_interval: None,
         })),
-        PriceOutcome::Superseded { sequence } => Err(Refusal {
+        PriceOutcome::Superseded { sequence } => Err(ErrorResponse(Refusal {
             highest_sequence: Some(sequence),
             ..Refusal::new(
                 RefusalCode::StaleSequence,
                 format!("the log has accepted prices with sequence {sequence}"),
             )
-        }),
+        })),
     }
 }
 
@@ -229,7 +229,7 @@ pub(in crate::server) struct HeaderParameters {
 pub(in crate::server) async fn get_headers(
     State(state): SharedState,
     query: Result<Query<HeaderParameters>, QueryRejection>,
-) -> Result<Json<Vec<HeaderSummary>>, Refusal> {
+) -> Result<Json<Vec<HeaderSummary>>, ErrorResponse> {
     let first_interval = query?.first_interval.unwrap_or(0);
     let headers = read_rows(&state, move |queries| {
         queries.list_headers(first_interval, MAX_PAGE_LENGTH)
@@ -252,7 +252,7 @@ pub(in crate::server) async fn get_headers(
 pub(in crate::server) async fn get_signed_headers(
     State(state): SharedState,
     query: Result<Query<HeaderParameters>, QueryRejection>,
-) -> Result<Vec<u8>, Refusal> {
+) -> Result<Vec<u8>, ErrorResponse> {
     let first_interval = query?.first_interval.unwrap_or(0);
     let page = read_rows(&state, move |queries| {
         queries.list_headers(first_interval, MAX_PAGE_LENGTH)
@@ -265,7 +265,9 @@ pub(in crate::server) async fn get_signed_headers(
     (status = 200, description = "Encoded with postcard", content_type = "application/octet-stream", body = Vec<u8>),
     (status = 503, description = "This gateway's log is not current", body = Refusal),
 ))]
-pub(in crate::server) async fn get_periods(State(state): SharedState) -> Result<Vec<u8>, Refusal> {
+pub(in crate::server) async fn get_periods(
+    State(state): SharedState,
+) -> Result<Vec<u8>, ErrorResponse> {
     Ok(encode(
         &read_rows(&state, |queries| queries.list_periods()).await?,
     ))
@@ -288,7 +290,7 @@ pub(in crate::server) struct ReceiptParameters {
 pub(in crate::server) async fn get_period_receipts(
     State(state): SharedState,
     query: Result<Query<ReceiptParameters>, QueryRejection>,
-) -> Result<Vec<u8>, Refusal> {
+) -> Result<Vec<u8>, ErrorResponse> {
     let Query(ReceiptParameters { period, first_site }) = query?;
     let page = read_rows(&state, move |queries| {
         queries.list_period_receipts(period, NodeId(first_site), MAX_PAGE_LENGTH)
@@ -311,7 +313,7 @@ pub(in crate::server) struct SiteParameters {
 pub(in crate::server) async fn get_last_receipt(
     State(state): SharedState,
     query: Result<Query<SiteParameters>, QueryRejection>,
-) -> Result<Vec<u8>, Refusal> {
+) -> Result<Vec<u8>, ErrorResponse> {
     let site = NodeId(query?.site);
     Ok(encode(
         &read_rows(&state, move |queries| queries.find_last_receipt(site)).await?,
@@ -326,7 +328,7 @@ pub(in crate::server) async fn get_last_receipt(
 pub(in crate::server) async fn get_opening_receipt(
     State(state): SharedState,
     query: Result<Query<SiteParameters>, QueryRejection>,
-) -> Result<Vec<u8>, Refusal> {
+) -> Result<Vec<u8>, ErrorResponse> {
     let site = NodeId(query?.site);
     Ok(encode(
         &read_rows(&state, move |queries| queries.find_opening_receipt(site)).await?,

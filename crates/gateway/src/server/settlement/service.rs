@@ -4,8 +4,8 @@
 use super::disk::DiskStore;
 use super::status::describe_status;
 use super::worker::{Input, Shared, Worker};
-use crate::api::settlement::SettlementStatus;
-use crate::api::{Refusal, RefusalCode};
+use nexbridge_api::settlement::SettlementStatus;
+use nexbridge_api::{Refusal, RefusalCode};
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_node::{RuntimeHandle, read_clock};
 use nexbridge_settlement::gateway::{Pool, build_withdrawal};

@@ -1,6 +1,6 @@
 //! Says what the settlement log is doing, and what the operator can do about it.
 
-use crate::api::settlement::{SettlementState, SettlementStatus};
+use nexbridge_api::settlement::{SettlementState, SettlementStatus};
 use nexbridge_log::State;
 use nexbridge_settlement::gateway::PoolStatus;
 use nexbridge_types::{GatewaySet, NodeId};

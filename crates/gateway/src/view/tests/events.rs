@@ -1,7 +1,7 @@
 //! Events between two samples of the status.
 
 use super::*;
-use crate::api::EventKind::{self, *};
+use nexbridge_api::EventKind::{self, *};
 use nexbridge_types::StopState;
 
 fn list_events(view: &mut FleetView, time_ms: u64) -> Vec<(u64, EventKind)> {

@@ -1,7 +1,7 @@
 //! The status and the outage list of a fleet of four sites, from its rounds and censuses.
 
 use super::*;
-use crate::api::OutageCause;
+use nexbridge_api::OutageCause;
 use nexbridge_audit::{AuditStatus, Sanction, Verdict};
 use nexbridge_membership::SiteState::{self, *};
 use nexbridge_membership::{SiteDetails, SiteReport, SoftwareVersion, Summary};

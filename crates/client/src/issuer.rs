@@ -6,11 +6,11 @@
 use super::ClientError;
 use super::gateway_reports::{ClockSample, GatewayReport, GatewayReports};
 use super::receipt::OperatorKeys;
-use crate::api::{
+use nexbridge_api::{
     Acknowledgement, ConfirmationRequest, Refusal, RefusalCode, SetpointRequest, Status,
     StopRequest,
 };
-use crate::view::{CONCURRENCY_WINDOW_MS, SEQUENCE_STRIDE, compute_max_sequence};
+use nexbridge_commands::{CONCURRENCY_WINDOW_MS, SEQUENCE_STRIDE, compute_max_sequence};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::stop::StopConfirmation;
 use nexbridge_types::{

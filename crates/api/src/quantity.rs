@@ -4,8 +4,9 @@ use jiff::fmt::temporal::{Pieces, PiecesOffset};
 use jiff::tz::TimeZone;
 use nexbridge_types::Power;
 use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
+use nexbridge_types::units::METRIC_PREFIXES;
 
-const PREFIXES: [(&str, f64); 4] = [("G", 1e9), ("M", 1e6), ("k", 1e3), ("", 1.0)];
+pub use nexbridge_types::units::format_quantity;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ParsePowerError {
@@ -39,7 +40,7 @@ pub fn parse_power(text: &str) -> Result<Power, ParsePowerError> {
         "" => return Err(ParsePowerError::MissingUnit(text.into())),
         "mW" => return Err(ParsePowerError::Milliwatts),
         _ => {
-            (PREFIXES.iter())
+            (METRIC_PREFIXES.iter())
                 .find(|(prefix, _)| unit.eq_ignore_ascii_case(&format!("{prefix}W")))
                 .ok_or_else(|| ParsePowerError::UnknownUnit(unit.into()))?
                 .1
@@ -49,18 +50,8 @@ pub fn parse_power(text: &str) -> Result<Power, ParsePowerError> {
 }
 
 /// Returns `None` unless `watts` is a number within the range of a setpoint.
-pub(crate) fn convert_to_power(watts: f64) -> Option<Power> {
+pub fn convert_to_power(watts: f64) -> Option<Power> {
     (watts.abs() <= MAX_SETPOINT_POWER.0 as f64).then(|| Power(watts.round() as i64))
-}
-
-/// Formats `value` with a metric prefix and at most three decimals, as in `179.982 MW`.
-pub fn format_quantity(value: i64, unit: &str) -> String {
-    let value = value as f64;
-    let (prefix, scale) = PREFIXES
-        .into_iter()
-        .find(|(_, scale)| value.abs() >= *scale)
-        .unwrap_or(("", 1.0));
-    format!("{} {prefix}{unit}", (value / scale * 1e3).round() / 1e3)
 }
 
 /// Formats milliseconds since the Unix epoch, as in `2027-01-08T03:49:51Z`.

@@ -1,7 +1,7 @@
 //! The gateways' answers to one command, and the outcome that follows from them.
 
 use super::{ClientError, GatewayClient, HoldEnd};
-use crate::api::{Acknowledgement, Refusal, RefusalCode};
+use nexbridge_api::{Acknowledgement, Refusal, RefusalCode};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {

@@ -1,7 +1,14 @@
 //! The JSON bodies of the HTTP API. Positive power means discharge. Times that end in `_ms` are
 //! milliseconds since the Unix epoch on the fleet clock, unless they are durations.
 
+mod error_response;
+mod host;
+pub mod quantity;
 pub mod settlement;
+
+pub use error_response::ErrorResponse;
+pub use host::is_loopback_host;
+pub use nexbridge_commands::{Acknowledgement, Refusal, RefusalCode};
 
 use ed25519_dalek::Signature;
 use nexbridge_types::keys::SignerKey;
@@ -165,114 +172,10 @@ impl From<StopRequest> for Signed<StopOrder> {
     }
 }
 
-/// The gateway has forwarded the command, or had already received it from the mesh.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Acknowledgement {
-    /// The gateway's name, such as `g0`.
-    pub gateway: String,
-    /// That of the request.
-    pub sequence: u64,
-    /// The gateway's fleet time.
-    pub fleet_time_ms: u64,
-    /// 0 for a stop or a release, which does not expire.
-    pub expires_in_ms: u64,
-    /// Whether the gateway's component has the gateway majority, without which no setpoint is delivered.
-    /// For a stop or a release, whether it is stored, and a gateway majority and a site have confirmed it.
-    pub holds_command: bool,
-    /// Why `holds_command` is false for a stop or a release.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub unconfirmed_reason: Option<String>,
-    /// That of the status.
-    #[serde(default)]
-    pub manifest_revision: u64,
-    /// Of that revision, in hexadecimal.
-    #[serde(default)]
-    pub operator_keys: Vec<String>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum RefusalCode {
-    /// The request cannot be decoded, or a value is out of range.
-    InvalidRequest,
-    /// The access token is missing or wrong.
-    Unauthenticated,
-    /// The signature is invalid, or the key or fleet is not the manifest's.
-    Forbidden,
-    /// `sequence` does not exceed `highest_sequence`.
-    StaleSequence,
-    /// `issued_at_ms` or `sequence` is too far from `fleet_time_ms`.
-    StaleTime,
-    /// `gateway_mask` is not that of the manifest.
-    StaleGateways,
-    /// The power is more than ten times the fleet's rating.
-    ExceedsRating,
-    /// The fleet is stopped, and takes no setpoint until the release.
-    Stopped,
-    RateLimited,
-    /// The request's body did not arrive in time.
-    Timeout,
-    Unavailable,
-}
-
-/// The body of every error response.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
-#[error("{message}")]
-pub struct Refusal {
-    /// The cause, for programs.
-    pub code: RefusalCode,
-    /// The cause, as text for the operator.
-    pub message: String,
-    /// The highest sequence of a command, or of a price list for a price request.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub highest_sequence: Option<u64>,
-    /// The time against which the gateway checks `issued_at_ms`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub fleet_time_ms: Option<u64>,
-    /// That of the status.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub holds_command: Option<bool>,
-    /// That of the status.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub highest_sequence_time_ms: Option<u64>,
-    /// That of the status.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub manifest_revision: Option<u64>,
-    /// That of the status.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub gateway_mask: Option<u16>,
-    /// The operator key, in hexadecimal, of the stop in force, or else of the command with `highest_sequence`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub superseding_key: Option<Box<str>>,
-}
-
-impl RefusalCode {
-    /// The name in JSON.
-    pub fn get_name(self) -> String {
-        get_variant_name(self)
-    }
-}
-
 /// Returns the JSON string of a variant without fields.
-pub(crate) fn get_variant_name(variant: impl Serialize) -> String {
+pub fn get_variant_name(variant: impl Serialize) -> String {
     let name = serde_json::json!(variant);
     name.as_str().expect("the variant has no fields").into()
-}
-
-impl Refusal {
-    pub fn new(code: RefusalCode, message: impl Into<String>) -> Self {
-        Self {
-            code,
-            message: message.into(),
-            highest_sequence: None,
-            fleet_time_ms: None,
-            holds_command: None,
-            highest_sequence_time_ms: None,
-            manifest_revision: None,
-            gateway_mask: None,
-            superseding_key: None,
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

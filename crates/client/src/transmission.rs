@@ -5,11 +5,11 @@ use super::issuer::{
     build_sample, compute_next_sequence,
 };
 use super::{ClientError, Endpoint, Outcome, Receipt, send_request, spawn_requests};
-use crate::api::{Acknowledgement, RefusalCode, Status};
-use crate::view::{MAX_COMMAND_AGE, MAX_LIFETIME};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use nexbridge_api::{Acknowledgement, RefusalCode, Status};
+use nexbridge_commands::{MAX_COMMAND_AGE, MAX_LIFETIME};
 use nexbridge_types::{FleetTime, Instant};
 use reqwest::{Method, header};
 use std::sync::{Arc, Mutex, MutexGuard};

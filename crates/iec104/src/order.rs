@@ -1,7 +1,7 @@
 //! Keeps a setpoint that was delayed on one connection from overriding a newer one of another. It has no I/O.
 
 use super::TICK_PERIOD;
-use crate::view::CONCURRENCY_WINDOW_MS;
+use nexbridge_commands::CONCURRENCY_WINDOW_MS;
 use nexbridge_types::Instant;
 use std::net::SocketAddr;
 use std::ops::Range;

@@ -16,11 +16,12 @@ pub use hold::{Hold, HoldEnd, RENEWAL_INTERVAL};
 pub use operator::{OperatorClient, Submission};
 pub use receipt::{OperatorKeys, Outcome, Receipt};
 
-use crate::api::{
-    Event, HistoryTable, ManifestReceipt, OutageList, Refusal, Status, get_variant_name,
-};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use nexbridge_api::{
+    Event, HistoryTable, ManifestReceipt, OutageList, Refusal, Status, get_variant_name,
+    is_loopback_host,
+};
 use reqwest::{Certificate, Method, RequestBuilder, Url};
 use serde::de::DeserializeOwned;
 use std::ops::Range;
@@ -148,11 +149,6 @@ fn parse_base_url(text: &str, has_access_token: bool) -> Result<Url, ClientError
     // `Url::join` replaces a last segment that has no trailing slash.
     url.set_path(&format!("{}/", url.path().trim_end_matches('/')));
     Ok(url)
-}
-
-pub(crate) fn is_loopback_host(host: &str) -> bool {
-    let address = host.trim_matches(['[', ']']).parse::<std::net::IpAddr>();
-    host.eq_ignore_ascii_case("localhost") || address.is_ok_and(|address| address.is_loopback())
 }
 
 /// Connections to all gateways of a fleet. Clones share them.

@@ -1,6 +1,6 @@
 //! The master's clock, as far as one connection knows it. Times in milliseconds are since the Unix epoch.
 
-use crate::station::order::MAX_FRAME_DELAY;
+use crate::order::MAX_FRAME_DELAY;
 use nexbridge_types::Instant;
 use std::time::Duration;
 

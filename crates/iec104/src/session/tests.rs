@@ -1,5 +1,5 @@
 use super::*;
-use crate::station::points::Snapshot;
+use crate::points::Snapshot;
 use rand::{Rng, SeedableRng};
 
 /// 2027-01-15T08:00:00Z.

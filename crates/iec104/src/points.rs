@@ -1,8 +1,8 @@
 //! The points that the station reports. `docs/iec104.md` lists them.
 
 use super::asdu::{Asdu, type_id};
-use crate::api::Status;
-use crate::client::Outcome;
+use nexbridge_api::Status;
+use nexbridge_client::Outcome;
 use nexbridge_types::Instant;
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};

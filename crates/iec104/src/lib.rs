@@ -12,10 +12,10 @@ mod order;
 mod points;
 mod session;
 
-use crate::client::{OperatorClient, Outcome};
-use crate::http_server::{accept_connection, serve_http};
 use anyhow::{Context, Result, ensure};
 use metrics::StationMetrics;
+use nexbridge_client::{OperatorClient, Outcome};
+use nexbridge_http_server::{accept_connection, serve_http};
 use nexbridge_node::read_clock;
 use nexbridge_types::Instant;
 use order::Arrival;

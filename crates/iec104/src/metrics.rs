@@ -1,8 +1,8 @@
 //! The station's Prometheus metrics.
 
-use crate::client::Outcome;
 use axum::Router;
 use axum::http::header;
+use nexbridge_client::Outcome;
 use prometheus::{IntCounter, IntCounterVec, IntGauge, Opts, Registry, Result, TextEncoder};
 
 #[derive(Clone)]

@@ -1,10 +1,10 @@
 //! The requests for prices, headers and receipts. Each tries one gateway after the other.
 
 use super::{ClientError, Endpoint, GatewayClient, fetch_response};
-use crate::api::settlement::{
+use nexbridge_api::settlement::{
     HeaderSummary, PriceReceipt, PriceRequest, PriceRow, SettlementStatus,
 };
-use crate::api::{Refusal, RefusalCode};
+use nexbridge_api::{Refusal, RefusalCode};
 use nexbridge_settlement::gateway::{MAX_PRICE_CHANGE_COUNT, PriceChange, PriceList};
 use nexbridge_settlement::{
     AcknowledgedReceipt, Certified, FleetId, Header, Interval, Period, decode,

@@ -2,10 +2,10 @@
 
 use super::issuer::Command;
 use super::*;
-use crate::api::{Acknowledgement, RefusalCode, SetpointRequest, StopRequest};
-use crate::view::SEQUENCE_STRIDE;
 use axum::Json;
 use axum::routing::{get, post};
+use nexbridge_api::{Acknowledgement, ErrorResponse, RefusalCode, SetpointRequest, StopRequest};
+use nexbridge_commands::SEQUENCE_STRIDE;
 use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest};
 use nexbridge_node::read_clock;
 use nexbridge_types::{GatewaySet, Instant, Power};
@@ -94,7 +94,7 @@ fn start_gateways(runtime: &Runtime, scripts: &[Script]) -> (OperatorClient, Req
             let (delay, reply) = script(&request);
             let reply = reply
                 .map(|holds_command| Json(build_acknowledgement(request.sequence, holds_command)))
-                .map_err(|code| build_refusal(code, request.sequence + 1));
+                .map_err(|code| ErrorResponse(build_refusal(code, request.sequence + 1)));
             tokio::time::sleep(delay).await;
             reply
         };
@@ -287,7 +287,7 @@ fn broken_request_has_no_final_outcome_while_a_gateway_would_accept_it() {
         .submit_setpoint(Power(1), LIFETIME)
         .wait_for_replies();
     assert_eq!(receipt.get_outcome(), Outcome::Unknown);
-    assert!(read_clock() - start > crate::view::MAX_COMMAND_AGE);
+    assert!(read_clock() - start > nexbridge_commands::MAX_COMMAND_AGE);
 }
 
 #[test]
@@ -305,11 +305,11 @@ fn stop_reaches_a_gateway_with_another_clock_and_sequence() {
                 )));
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
-            Err(Refusal {
+            Err(ErrorResponse(Refusal {
                 fleet_time_ms: Some(time_ms),
                 holds_command: Some(offset_ms == 0),
                 ..build_refusal(RefusalCode::StaleTime, highest_sequence)
-            })
+            }))
         };
         axum::Router::new().route("/v1/stop", post(handle_request))
     };
@@ -353,18 +353,23 @@ fn command_at_a_minority_gateway_ends_a_hold_unless_its_key_has_been_removed() {
             Some(HoldEnd::Superseded),
         ),
     ] {
-        let refuse = post(async move || Refusal {
-            holds_command: Some(false),
-            manifest_revision: Some(revision),
-            superseding_key: Some(key.into()),
-            ..build_refusal(code, u64::MAX / 2)
+        let refuse = post(async move || {
+            ErrorResponse(Refusal {
+                holds_command: Some(false),
+                manifest_revision: Some(revision),
+                superseding_key: Some(key.into()),
+                ..build_refusal(code, u64::MAX / 2)
+            })
         });
         // The majority takes every attempt of the command, and is unavailable for its renewal.
         let is_available = Arc::new(AtomicBool::new(true));
         let is_accepting = is_available.clone();
         let accept = post(async move || match is_accepting.load(Ordering::Relaxed) {
             true => Ok(Json(build_acknowledgement(0, true))),
-            false => Err(Refusal::new(RefusalCode::Unavailable, "scripted")),
+            false => Err(ErrorResponse(Refusal::new(
+                RefusalCode::Unavailable,
+                "scripted",
+            ))),
         });
         let routers =
             [refuse, accept].map(|handler| axum::Router::new().route("/v1/setpoints", handler));
@@ -402,7 +407,7 @@ fn command_does_not_overtake_one_that_was_given_while_it_was_in_transit() {
             .unwrap()
             .push(request["sequence"].as_u64());
         tokio::time::sleep(Duration::from_millis(800)).await;
-        build_refusal(RefusalCode::StaleSequence, newer_sequence)
+        ErrorResponse(build_refusal(RefusalCode::StaleSequence, newer_sequence))
     });
     let router = axum::Router::new()
         .route("/v1/stop", refuse_late.clone())
@@ -435,11 +440,11 @@ fn stop_is_not_dated_by_the_wrong_clock_of_a_gateway_that_is_cut_off() {
         if request.confirmation.is_some() || request.issued_at_ms + 60_000 > fast_time_ms {
             return Ok(Json(build_acknowledgement(request.sequence, false)));
         }
-        Err(Refusal {
+        Err(ErrorResponse(Refusal {
             fleet_time_ms: Some(fast_time_ms),
             holds_command: Some(false),
             ..build_refusal(RefusalCode::StaleTime, 0)
-        })
+        }))
     };
     let router = axum::Router::new().route("/v1/stop", post(handle_request));
     let submit_stop = |holds_command| {
@@ -551,11 +556,11 @@ fn start_gateway_with_sequence_lead(runtime: &Runtime, highest_time_ms: u64) -> 
         if request.sequence > highest_sequence {
             return Ok(Json(build_acknowledgement(request.sequence, true)));
         }
-        Err(Refusal {
+        Err(ErrorResponse(Refusal {
             highest_sequence_time_ms: Some(highest_time_ms),
             holds_command: Some(false),
             ..build_refusal(RefusalCode::StaleSequence, highest_sequence)
-        })
+        }))
     };
     let router = axum::Router::new().route("/v1/setpoints", post(handle_request));
     start_routers_with_status(runtime, [router].into_iter(), false)
@@ -589,10 +594,10 @@ fn setpoint_that_a_slow_clock_has_numbered_outranks_only_an_older_command() {
             if request.sequence > highest_sequence {
                 return Ok(Json(build_acknowledgement(request.sequence, true)));
             }
-            Err(Refusal {
+            Err(ErrorResponse(Refusal {
                 fleet_time_ms: Some(read_fleet_time_ms() + LAG_MS),
                 ..build_refusal(RefusalCode::StaleSequence, highest_sequence)
-            })
+            }))
         };
         let router = axum::Router::new().route("/v1/setpoints", post(handle_request));
         let operator = start_routers_with_status(&runtime, [router].into_iter(), false);
@@ -639,7 +644,7 @@ fn backdated_setpoint_exceeds_no_lifetime_limit() {
     let runtime = Runtime::new().unwrap();
     let (operator, requests) = start_gateways(&runtime, &[ACCEPT]);
     let (given_at, _) = receive_slow_status(&operator, 3_600_000, 10);
-    let max_lifetime = crate::view::MAX_LIFETIME;
+    let max_lifetime = nexbridge_commands::MAX_LIFETIME;
     (operator.submit_delayed_setpoint(Power(3), max_lifetime, given_at)).wait_for_all_replies();
     let lifetime_ms = requests.lock().unwrap()[0].lifetime_ms;
     assert!(

@@ -42,7 +42,7 @@ fn compute_connection_limit() -> usize {
     (descriptor_limit.unwrap_or(u64::MAX) / 2).clamp(1, MAX_CONNECTION_COUNT) as usize
 }
 
-pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok((stream, peer)) if stream.set_nodelay(true).is_ok() => return (stream, peer),
@@ -54,7 +54,7 @@ pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, Soc
 
 /// A connection beyond the limit closes the one that has gone longest without a response. Handlers get
 /// the peer's address as `ConnectInfo`. `get_acceptor` returns `None` for plain HTTP.
-pub(crate) async fn serve_http(
+pub async fn serve_http(
     listener: TcpListener,
     router: Router,
     get_acceptor: impl Fn() -> Option<TlsAcceptor>,
@@ -121,7 +121,7 @@ async fn serve_connection(
 
 /// Returns the items of `subscription` for a response body. A body is not polled while its client does not
 /// read, so a task of its own drops `subscription` once the client has fallen behind.
-pub(crate) fn stream_broadcast<T: Clone + Send + 'static>(
+pub fn stream_broadcast<T: Clone + Send + 'static>(
     mut subscription: broadcast::Receiver<T>,
 ) -> impl Stream<Item = T> {
     let (sender, mut items) = mpsc::channel(MAX_QUEUED_ITEM_COUNT);

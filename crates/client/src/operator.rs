@@ -6,7 +6,7 @@
 use super::issuer::{Command, Issuer};
 use super::transmission::{CommandOrigin, Transmission, Transmitter};
 use super::{ClientError, GatewayClient, Receipt};
-use crate::api::Status;
+use nexbridge_api::Status;
 use nexbridge_types::{FleetParameters, GatewaySet, Instant, Power, SecretKey};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
