@@ -11,9 +11,10 @@ pub use host::is_loopback_host;
 pub use nexbridge_commands::{Acknowledgement, Refusal, RefusalCode};
 
 use ed25519_dalek::Signature;
+use nexbridge_commands::StopConfirmation;
+use nexbridge_commands::StopOrder;
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::stop::StopConfirmation;
-use nexbridge_types::{FleetTime, GatewaySet, Power, Setpoint, Signed, StopOrder, StopState};
+use nexbridge_types::{FleetTime, GatewaySet, Power, Setpoint, Signed, StopState};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

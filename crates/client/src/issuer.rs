@@ -10,12 +10,12 @@ use nexbridge_api::{
     Acknowledgement, ConfirmationRequest, Refusal, RefusalCode, SetpointRequest, Status,
     StopRequest,
 };
+use nexbridge_commands::StopConfirmation;
+use nexbridge_commands::StopOrder;
 use nexbridge_commands::{CONCURRENCY_WINDOW_MS, SEQUENCE_STRIDE, compute_max_sequence};
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::stop::StopConfirmation;
 use nexbridge_types::{
-    FleetParameters, FleetTime, GatewaySet, Instant, Power, SecretKey, Setpoint, Signed, StopOrder,
-    StopState,
+    FleetParameters, FleetTime, GatewaySet, Instant, Power, SecretKey, Setpoint, Signed, StopState,
 };
 use std::ops::Range;
 

@@ -1,9 +1,20 @@
 //! The order of the operator's commands, free of I/O.
+//!
+//! Every node runs a [`StopService`]. A gateway also judges each request with a [`SubmissionContext`] and its
+//! [`Admission`].
 
+mod admission;
 mod limits;
 mod response;
+mod stop;
+mod submission;
 
+pub use admission::{Admission, Watermark};
 pub use limits::{
     CONCURRENCY_WINDOW_MS, MAX_COMMAND_AGE, MAX_LIFETIME, SEQUENCE_STRIDE, compute_max_sequence,
 };
 pub use response::{Acknowledgement, Refusal, RefusalCode};
+pub use stop::{
+    Countersigner, StopConfirmation, StopOrder, StopService, StoredOrders, UnconfirmedOrder,
+};
+pub use submission::SubmissionContext;

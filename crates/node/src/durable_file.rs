@@ -40,17 +40,16 @@ impl DurableFile {
         &self.0.path
     }
 
-    /// Returns the version of `content`, for [`Self::is_stored`].
-    pub fn write_content(&self, content: Vec<u8>) -> u64 {
+    /// The first `content` has version 1, and each further one the next version.
+    pub fn write_content(&self, content: Vec<u8>) {
         let mut state = self.0.lock_state();
         (state.content, state.version) = (content, state.version + 1);
         self.start_writer(&mut state);
-        state.version
     }
 
-    /// Whether the content of `version` or a later one is on the disk.
-    pub fn is_stored(&self, version: u64) -> bool {
-        self.0.lock_state().stored_version >= version
+    /// Returns the version of the newest content that is on the disk, or 0.
+    pub fn get_stored_version(&self) -> u64 {
+        self.0.lock_state().stored_version
     }
 
     /// Returns why the newest content is not stored, once a write has failed.

@@ -24,4 +24,4 @@ pub use machine::LIMITS_FILE_NAME;
 pub use runtime::{Runtime, RuntimeOptions};
 pub use signals::list_termination_signals;
 pub use state_file::StateFile;
-pub use stop::{StopHandle, UnconfirmedOrder};
+pub use stop::StopHandle;

@@ -7,11 +7,12 @@ use crate::machine::LocalMachine;
 use crate::service_manager::ServiceManager;
 use crate::signals::list_termination_signals;
 use crate::socket::MeshSocket;
-use crate::stop::{Countersigner, StopHandle, StopService};
+use crate::stop::StopHandle;
 use crate::{EventLoop, Machine, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use nexbridge_battery::{BatteryDriver, BlockingDriver, ChargeOffset, DeviceStatus, DriverOptions};
+use nexbridge_commands::Countersigner;
 use nexbridge_protocol::{EventLog, Node};
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, NodeManifest, SecretKey, Service};
@@ -86,7 +87,7 @@ impl Runtime {
         }: RuntimeOptions,
     ) -> io::Result<Self> {
         let now = read_clock();
-        let stop_handle = StopHandle::open(&data_directory, manifest.parameters.clone());
+        let parameters = manifest.parameters.clone();
         let is_gateway = manifest.member.id.is_gateway();
         let mut services: Vec<Box<dyn Service>> = Vec::new();
         if EventLog::is_enabled() {
@@ -106,10 +107,8 @@ impl Runtime {
             has_run_before: machine.has_run_before,
             had_established_time: machine.had_established_time,
         });
-        services.push(Box::new(StopService::new(
-            stop_handle.clone(),
-            countersigner,
-        )));
+        let stop_handle = StopHandle::open(&data_directory, parameters, countersigner);
+        services.push(Box::new(stop_handle.clone()));
         let event_loop = EventLoop::start(now, node, &mut machine);
         let poll = Poll::new()?;
         let socket = MeshSocket::bind(listen, poll.registry(), SOCKET_TOKEN)?;
@@ -307,7 +306,10 @@ impl Runtime {
         if let Some(secret) = &self.gateway_secret {
             let node = &self.event_loop.node;
             let time = (node.get_fleet_time(now)).filter(|_| node.has_established_time());
-            if (self.stop_handle).date_stop(time, secret, || self.machine.read_clocks()) {
+            let read_clocks = || self.machine.read_clocks();
+            if (self.stop_handle)
+                .with_service(|service| service.date_stop(time, secret, read_clocks))
+            {
                 self.event_loop.wake_services(now);
             }
         }

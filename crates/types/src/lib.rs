@@ -21,6 +21,6 @@ pub use node_id::{GatewaySet, NodeId};
 pub use service::{Channel, RoundReport, Service, ServiceEvent, ServiceOutput};
 pub use setpoint::Setpoint;
 pub use signed::Signed;
-pub use stop::{StopOrder, StopState};
+pub use stop::StopState;
 pub use time::{FleetTime, Instant};
 pub use units::{Energy, Power};

@@ -1,7 +1,7 @@
 //! One host's data directory, and the faults that replace it.
 
 use crate::ledger::Ledger;
-use nexbridge_gateway::view::Watermark;
+use nexbridge_commands::Watermark;
 use nexbridge_protocol::SavedClock;
 use nexbridge_scenario::DiskState;
 use nexbridge_settlement::gateway::MemoryStore;

@@ -10,10 +10,11 @@ use nexbridge_api::{
     Acknowledgement, ErrorResponse, Refusal, RefusalCode, SetpointRequest, StopRequest,
     get_variant_name,
 };
-use nexbridge_node::UnconfirmedOrder;
+use nexbridge_commands::StopOrder;
+use nexbridge_commands::UnconfirmedOrder;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
-use nexbridge_types::{FleetTime, Setpoint, Signed, StopOrder, StopState};
+use nexbridge_types::{FleetTime, Setpoint, Signed, StopState};
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -97,19 +98,15 @@ async fn execute_setpoint(
         let wall_time = state.read_wall_clock();
         let mut view = state.lock_view();
         view.synchronize_node(now, node, wall_time);
-        (view.check_gateways(signed.value.gateways, is_override))
-            .and_then(|()| view.check_sequence_lead(now, signed.value.sequence))
-            .and_then(|()| view.check_setpoint_clock(now, node, signed.value.gateways))
-            .and_then(|()| {
-                view.check_setpoint_order(now, signed.value.sequence, signed.value.gateways)
-            })
+        (view.build_submission_context(now))
+            .check_setpoint(node, &signed.value, is_override)
             .and_then(|()| view.submit_setpoint(now, node, wall_time, signed))
             .inspect(|acknowledgement| {
                 if let Some(time_ms) = given_at_ms {
                     view.backdate_command(acknowledgement.sequence, FleetTime(time_ms));
                 }
             })
-            .map_err(|refusal| view.complete_refusal(now, refusal))
+            .map_err(|refusal| view.build_submission_context(now).complete_refusal(refusal))
     });
     let mut outcome = submission.await;
     if let Ok(acknowledgement) = &mut outcome {
@@ -136,7 +133,9 @@ async fn wait_for_delivery(state: &Arc<GatewayState>, sequence: u64) -> bool {
         let mut period = MIN_DELIVERY_POLL_PERIOD;
         loop {
             let check = state.run_on_node(move |state, node, now| {
-                Ok((state.lock_view()).check_delivery(now, node, sequence, submitted_at))
+                Ok((state.lock_view())
+                    .build_submission_context(now)
+                    .check_delivery(node, sequence, submitted_at))
             });
             if let Ok(Some(is_delivered)) = check.await {
                 return is_delivered;
@@ -198,15 +197,17 @@ async fn execute_stop_order(
                 &signed.value,
                 confirmed_at,
             )
-            .map_err(|refusal| view.complete_refusal(now, refusal))?;
+            .map_err(|refusal| view.build_submission_context(now).complete_refusal(refusal))?;
         let (is_stop, has_time) = (signed.value.state.is_stopped, node.has_established_time());
-        if is_stop && !has_time && !uses_majority_time {
-            state.stop.merge_undated_stop(signed);
-        } else if !is_stop && !has_time && !acknowledgement.holds_command {
-            state.stop.merge_undated_release(signed);
-        } else {
-            state.stop.merge_order(signed);
-        }
+        state.stop.with_service(|service| {
+            if is_stop && !has_time && !uses_majority_time {
+                service.merge_undated_stop(signed);
+            } else if !is_stop && !has_time && !acknowledgement.holds_command {
+                service.merge_undated_release(signed);
+            } else {
+                service.merge_order(signed);
+            }
+        });
         Ok(acknowledgement)
     });
     let mut outcome = submission.await;
@@ -239,7 +240,9 @@ async fn wait_for_confirmation(
 ) -> Result<(), UnconfirmedOrder> {
     let deadline = Instant::now() + ORDER_CONFIRMATION_TIMEOUT;
     loop {
-        let outcome = state.stop.check_delivery(order);
+        let outcome = state
+            .stop
+            .with_service(|service| service.check_delivery(order));
         if matches!(outcome, Ok(()) | Err(UnconfirmedOrder::Superseded))
             || Instant::now() >= deadline
         {

@@ -157,7 +157,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         listener.url
     );
     let writer = writer::Writer::new(&state);
-    if let Some(order) = state.stop.get_order() {
+    if let Some(order) = state.stop.with_service(|service| service.get_order()) {
         let is_recorded = state.history.has_unreleased_stop().unwrap_or(false);
         (state.lock_view()).restore_stop_order(read_clock(), order, is_recorded);
     }

@@ -21,7 +21,7 @@ const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(86_400);
 pub(super) fn build_command_observer(state: Arc<GatewayState>) -> impl FnMut(Instant, &Node) {
     let mut previous = (None, None);
     move |now, node| {
-        let order = state.stop.get_order();
+        let order = state.stop.with_service(|service| service.get_order());
         let command = (
             node.get_commanded_power(now),
             order.as_ref().map(|order| order.state),

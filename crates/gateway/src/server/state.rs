@@ -90,7 +90,7 @@ impl GatewayState {
         let _ = self.node.submit(move |node, now| {
             state
                 .lock_view()
-                .set_stop_order(now, state.stop.get_order());
+                .set_stop_order(now, state.stop.with_service(|service| service.get_order()));
             drop(sender.send(job(&state, node, now)));
         });
         let message = "the node is overloaded or stopping";

@@ -1,8 +1,9 @@
 //! The small files in a gateway's data directory. One thread writes them, so no request waits for the disk.
 
-use crate::view::{WatchdogTimeouts, Watermark};
+use crate::view::WatchdogTimeouts;
 use anyhow::{Context, Result};
 use nexbridge_api::Outage;
+use nexbridge_commands::Watermark;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::path::{Path, PathBuf};

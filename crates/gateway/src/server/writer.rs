@@ -2,8 +2,8 @@
 
 use super::history::{HistoryWriter, Record};
 use super::state::{GatewayState, StorageRequest};
-use crate::view::Watermark;
 use anyhow::Result;
+use nexbridge_commands::Watermark;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, sync_channel};
 

@@ -4,7 +4,8 @@ use super::shortfall::{MeasuredCommand, SHORTFALL_DELAY, ShortfallTimer, Toleran
 use nexbridge_api::quantity::format_quantity;
 use nexbridge_api::{Event, EventKind, Status};
 use nexbridge_commands::MAX_COMMAND_AGE;
-use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId, Power, StopOrder};
+use nexbridge_commands::StopOrder;
+use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId, Power};
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -1,6 +1,5 @@
 //! What a gateway knows about the fleet, and the status that follows from it. It has no I/O.
 
-mod admission;
 mod alarms;
 mod coarse_power;
 mod commands;
@@ -11,21 +10,20 @@ mod shortfall;
 mod status;
 mod submission;
 
-pub use admission::Watermark;
 pub use roster::{NEVER_MS, WatchdogTimeouts};
 
-use admission::Admission;
 use commands::CommandTimeline;
 use events::EventDetector;
-use nexbridge_api::{Acknowledgement, Event, Outage, Refusal, RefusalCode, SettlementProgress};
+use nexbridge_api::{Event, Outage, SettlementProgress};
 use nexbridge_audit::AuditHandle;
+use nexbridge_commands::{Admission, StopOrder, Watermark};
 use nexbridge_dispatch::{READING_AGE, discount_sustainable_power};
 use nexbridge_membership::CensusResult;
-use nexbridge_protocol::{Node, SetpointError};
+use nexbridge_protocol::Node;
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{
-    FleetParameters, FleetTime, GatewaySet, Instant, Manifest, NodeId, NodeManifest, Power,
-    RoundReport, ServiceEvent, Setpoint, Signed, StopOrder,
+    FleetParameters, FleetTime, Instant, Manifest, NodeId, NodeManifest, Power, RoundReport,
+    ServiceEvent, Setpoint,
 };
 use roster::Roster;
 use shortfall::MeasuredCommand;
@@ -286,88 +284,6 @@ impl FleetView {
         self.stop_order = order;
         let setpoint = self.setpoint.take();
         self.set_setpoint(now, setpoint);
-    }
-
-    /// Gives an operator's setpoint to the node, unless `Admission` refuses it. `wall_time` is the
-    /// wall clock at `now`: an earlier reading may predate a correction of the clock.
-    pub fn submit_setpoint(
-        &mut self,
-        now: Instant,
-        node: &mut Node,
-        wall_time: FleetTime,
-        signed: Signed<Setpoint>,
-    ) -> Result<Acknowledgement, Refusal> {
-        let setpoint = signed.value.clone();
-        self.synchronize_node(now, node, wall_time);
-        // The mesh often delivers another gateway's copy before the operator's own request arrives.
-        let (rating, time) = (self.parameters.total_rating, self.get_fleet_time(now));
-        let is_copy = (self.setpoint.as_ref()).is_some_and(|(newest, end)| {
-            *newest == setpoint && (now < *end || self.admission.is_fresh_copy(newest, now, time))
-        });
-        if !is_copy {
-            (self.admission).admit_setpoint(&setpoint, rating, now, time)?;
-            node.submit_setpoint_at(now, Some(time), signed)
-                .map_err(|error| {
-                    let code = match error {
-                        SetpointError::OutOfRange => RefusalCode::InvalidRequest,
-                        SetpointError::Stale { .. } => RefusalCode::StaleSequence,
-                        _ => RefusalCode::Forbidden,
-                    };
-                    Refusal::new(code, error.to_string())
-                })?;
-            self.synchronize_node(now, node, wall_time);
-        }
-        let lifetime = (self.setpoint.as_ref()).map_or(Duration::ZERO, |(_, end)| *end - now);
-        Ok(Acknowledgement {
-            expires_in_ms: lifetime.as_millis() as u64,
-            ..self.build_acknowledgement(now, setpoint.sequence, setpoint.gateways)
-        })
-    }
-
-    /// Checks an order whose signature is valid. On success, the caller gives it to the node.
-    /// `confirmed_at` is the `gateway_time` of the order's verified confirmation.
-    pub fn admit_stop_order(
-        &mut self,
-        now: Instant,
-        node: &Node,
-        wall_time: FleetTime,
-        order: &StopOrder,
-        confirmed_at: Option<FleetTime>,
-    ) -> Result<Acknowledgement, Refusal> {
-        self.synchronize_node(now, node, wall_time);
-        // A client signs the same order again for a gateway whose clock differs.
-        let is_repetition = (self.stop_order.as_ref())
-            .is_some_and(|held| held.state == order.state && held.issued_at >= order.issued_at);
-        if !is_repetition {
-            let time = self.select_reference_time(now, node, order, confirmed_at)?;
-            if !order.state.is_stopped {
-                self.check_sequence_lead(now, order.state.sequence)?;
-            }
-            (self.admission).admit_stop_order(order, now, time)?;
-            self.set_stop_order(now, Some(order.clone()));
-        }
-        Ok(self.build_acknowledgement(now, order.state.sequence, self.parameters.gateways))
-    }
-
-    fn build_acknowledgement(
-        &self,
-        now: Instant,
-        sequence: u64,
-        voters: GatewaySet,
-    ) -> Acknowledgement {
-        Acknowledgement {
-            gateway: self.id.to_string(),
-            sequence,
-            fleet_time_ms: self.get_fleet_time(now).0,
-            expires_in_ms: 0,
-            unconfirmed_reason: None,
-            manifest_revision: self.parameters.revision,
-            operator_keys: (self.parameters.operator_keys.iter())
-                .map(|key| hex::encode(key.0))
-                .collect(),
-            holds_command: (self.get_fresh_report(now))
-                .is_some_and(|report| report.gateways.is_majority_of(voters)),
-        }
     }
 
     /// Returns the changes of the status since the previous call.

@@ -1,169 +1,109 @@
-//! What an operator's request must satisfy beyond its signed fields' validity, and what the answer may claim.
+//! Applies the rules of `nexbridge_commands` to the operator's requests.
 
 use super::FleetView;
-use nexbridge_api::{Refusal, RefusalCode};
-use nexbridge_commands::{MAX_COMMAND_AGE, SEQUENCE_STRIDE, compute_max_sequence};
-use nexbridge_protocol::Node;
-use nexbridge_types::keys::SignerKey;
-use nexbridge_types::{FleetTime, GatewaySet, Instant, StopOrder};
-
-/// The start of the year 2200. It bounds the date, and so the sequence, of a stop that no clock can check.
-const MAX_STOP_TIME: FleetTime = FleetTime(7_258_118_400_000);
+use nexbridge_commands::{Acknowledgement, Refusal, RefusalCode, StopOrder, SubmissionContext};
+use nexbridge_protocol::{Node, SetpointError};
+use nexbridge_types::{FleetTime, Instant, Setpoint, Signed};
+use std::time::Duration;
 
 impl FleetView {
-    /// For a setpoint or a release. A stop is accepted from any clock.
-    pub fn check_sequence_lead(&self, now: Instant, sequence: u64) -> Result<(), Refusal> {
-        let highest_sequence = self.admission.get_highest_sequence();
-        let max_sequence = compute_max_sequence(self.get_fleet_time(now), highest_sequence);
-        if sequence <= max_sequence {
-            return Ok(());
+    pub fn build_submission_context(&self, now: Instant) -> SubmissionContext<'_> {
+        SubmissionContext {
+            now,
+            time: self.get_fleet_time(now),
+            id: self.id,
+            parameters: &self.parameters,
+            admission: &self.admission,
+            stop_order: self.stop_order.as_ref(),
+            fresh_report: self.get_fresh_report(now),
+            round_age: self.round.as_ref().map(|round| round.get_age(now)),
         }
-        let message = format!(
-            "sequence is {sequence}, expected the fleet time in microseconds and at most {max_sequence}"
-        );
-        Err(Refusal::new(RefusalCode::StaleTime, message))
     }
 
-    /// A setpoint that is numbered by a wrong clock would outrank later ones once the links return.
-    pub fn check_setpoint_clock(
-        &self,
+    /// Gives an operator's setpoint to the node, unless `Admission` refuses it. `wall_time` is the
+    /// wall clock at `now`: an earlier reading may predate a correction of the clock.
+    pub fn submit_setpoint(
+        &mut self,
+        now: Instant,
+        node: &mut Node,
+        wall_time: FleetTime,
+        signed: Signed<Setpoint>,
+    ) -> Result<Acknowledgement, Refusal> {
+        let setpoint = signed.value.clone();
+        self.synchronize_node(now, node, wall_time);
+        // The mesh often delivers another gateway's copy before the operator's own request arrives.
+        let (rating, time) = (self.parameters.total_rating, self.get_fleet_time(now));
+        let is_copy = (self.setpoint.as_ref()).is_some_and(|(newest, end)| {
+            *newest == setpoint && (now < *end || self.admission.is_fresh_copy(newest, now, time))
+        });
+        if !is_copy {
+            (self.admission).admit_setpoint(&setpoint, rating, now, time)?;
+            node.submit_setpoint_at(now, Some(time), signed)
+                .map_err(|error| {
+                    let code = match error {
+                        SetpointError::OutOfRange => RefusalCode::InvalidRequest,
+                        SetpointError::Stale { .. } => RefusalCode::StaleSequence,
+                        _ => RefusalCode::Forbidden,
+                    };
+                    Refusal::new(code, error.to_string())
+                })?;
+            self.synchronize_node(now, node, wall_time);
+        }
+        let lifetime = (self.setpoint.as_ref()).map_or(Duration::ZERO, |(_, end)| *end - now);
+        Ok(Acknowledgement {
+            expires_in_ms: lifetime.as_millis() as u64,
+            ..self
+                .build_submission_context(now)
+                .build_acknowledgement(setpoint.sequence, setpoint.gateways)
+        })
+    }
+
+    /// Checks an order whose signature is valid. On success, the caller gives it to the node.
+    /// `confirmed_at` is the `gateway_time` of the order's verified confirmation.
+    pub fn admit_stop_order(
+        &mut self,
         now: Instant,
         node: &Node,
-        voters: GatewaySet,
-    ) -> Result<(), Refusal> {
-        if node.has_established_time() || self.has_quorum(now, voters) {
-            return Ok(());
+        wall_time: FleetTime,
+        order: &StopOrder,
+        confirmed_at: Option<FleetTime>,
+    ) -> Result<Acknowledgement, Refusal> {
+        self.synchronize_node(now, node, wall_time);
+        // A client signs the same order again for a gateway whose clock differs.
+        let is_repetition = (self.stop_order.as_ref())
+            .is_some_and(|held| held.state == order.state && held.issued_at >= order.issued_at);
+        if !is_repetition {
+            let time = self.build_submission_context(now).select_reference_time(
+                node,
+                order,
+                confirmed_at,
+            )?;
+            if !order.state.is_stopped {
+                self.build_submission_context(now)
+                    .check_sequence_lead(order.state.sequence)?;
+            }
+            (self.admission).admit_stop_order(order, now, time)?;
+            self.set_stop_order(now, Some(order.clone()));
         }
-        let message = "a setpoint needs the fleet time, and this gateway reaches neither a gateway majority nor most sites since its machine started";
-        Err(Refusal::new(RefusalCode::Unavailable, message))
-    }
-
-    /// While sequences are ahead, they count commands instead of time. Those that a gateway accepts without its
-    /// quorum would outrank later ones once the links return. A renewal adds too little for that.
-    pub fn check_setpoint_order(
-        &self,
-        now: Instant,
-        sequence: u64,
-        voters: GatewaySet,
-    ) -> Result<(), Refusal> {
-        let highest_sequence = self.admission.get_highest_sequence();
-        if highest_sequence <= compute_max_sequence(self.get_fleet_time(now), 0)
-            || sequence.saturating_sub(highest_sequence) < SEQUENCE_STRIDE / 2
-            || self.admission.stop.is_stopped
-            || self.has_quorum(now, voters)
-        {
-            return Ok(());
-        }
-        let message = "a new setpoint needs a gateway majority while sequences are ahead of the fleet time, and this gateway reaches none";
-        Err(Refusal::new(RefusalCode::Unavailable, message))
+        Ok(self
+            .build_submission_context(now)
+            .build_acknowledgement(order.state.sequence, self.parameters.gateways))
     }
 
     /// Takes the `given_at_ms` of the accepted setpoint with `sequence`.
     pub fn backdate_command(&mut self, sequence: u64, given_at: FleetTime) {
         self.admission.backdate_command(sequence, given_at);
     }
-
-    fn has_quorum(&self, now: Instant, voters: GatewaySet) -> bool {
-        (self.get_fresh_report(now)).is_some_and(|report| report.gateways.is_majority_of(voters))
-    }
-
-    /// Returns the time against which the `issued_at` of `order` is checked.
-    pub(super) fn select_reference_time(
-        &self,
-        now: Instant,
-        node: &Node,
-        order: &StopOrder,
-        confirmed_at: Option<FleetTime>,
-    ) -> Result<FleetTime, Refusal> {
-        let (time, report) = (self.get_fleet_time(now), self.get_fresh_report(now));
-        if node.has_established_time() || report.is_some_and(|report| report.holds_command) {
-            return Ok(time);
-        }
-        if order.state.is_stopped {
-            let max_age_ms = MAX_COMMAND_AGE.as_millis() as u64;
-            let is_confirmed = confirmed_at.is_some_and(|at| at.0.abs_diff(time.0) <= max_age_ms);
-            return Ok(if is_confirmed {
-                order.issued_at.min(MAX_STOP_TIME)
-            } else {
-                time
-            });
-        }
-        // With the date of its stop, a release ends no later stop, however wrong the clock is.
-        let has_sites = report.is_some_and(|report| report.site_count > 0);
-        self.admission.stopped_at.filter(|_| has_sites).ok_or_else(|| {
-            let message = "this gateway has no fleet time since its machine started, and is not stopped or reaches no site";
-            Refusal::new(RefusalCode::Unavailable, message)
-        })
-    }
-
-    /// Two components can each have a majority of different sets, so a client that has missed a revision
-    /// must not choose the set by accident.
-    pub fn check_gateways(&self, gateways: GatewaySet, is_override: bool) -> Result<(), Refusal> {
-        let (mask, members) = (gateways.0, self.parameters.gateways.0);
-        if mask == members || (is_override && mask & !members == 0) {
-            return Ok(());
-        }
-        let message = format!(
-            "gateway_mask is {mask}, expected the manifest's {members}, or a subset of it with overrides_gateways"
-        );
-        Err(Refusal::new(RefusalCode::StaleGateways, message))
-    }
-
-    /// Adds what the client needs to judge `refusal` and to sign again.
-    pub fn complete_refusal(&self, now: Instant, refusal: Refusal) -> Refusal {
-        let report = self.get_fresh_report(now);
-        Refusal {
-            highest_sequence: Some(self.admission.get_highest_sequence()),
-            highest_sequence_time_ms: (self.admission.get_highest_sequence_time())
-                .map(|time| time.0),
-            fleet_time_ms: refusal.fleet_time_ms.or(Some(self.get_fleet_time(now).0)),
-            holds_command: Some(report.is_some_and(|report| report.holds_command)),
-            manifest_revision: Some(self.parameters.revision),
-            gateway_mask: Some(self.parameters.gateways.0),
-            superseding_key: (self.find_superseding_key()).map(|key| hex::encode(key.0).into()),
-            ..refusal
-        }
-    }
-
-    fn find_superseding_key(&self) -> Option<SignerKey> {
-        let highest_sequence = self.admission.get_highest_sequence();
-        match &self.stop_order {
-            Some(order) if order.state.is_stopped || order.state.sequence == highest_sequence => {
-                Some(order.operator_key)
-            }
-            _ => self.admission.watermark?.get_operator_key(),
-        }
-    }
-
-    /// Returns whether the setpoint with `sequence`, which the node took at `submitted_at`, has reached a
-    /// component that may deliver it, or `None` while that is open. An earlier round proves nothing, because
-    /// the links may have failed since.
-    pub fn check_delivery(
-        &self,
-        now: Instant,
-        node: &Node,
-        sequence: u64,
-        submitted_at: Instant,
-    ) -> Option<bool> {
-        let report = self.get_fresh_report(now);
-        if !report.is_some_and(|report| node.has_quorum(now, report.gateways)) {
-            return Some(false);
-        }
-        // Gateways whose direct links have failed are still connected through the sites.
-        let is_round_later =
-            (self.round.as_ref()).is_some_and(|round| round.get_age(now) < now - submitted_at);
-        (is_round_later || node.has_quorum(now, node.list_setpoint_holders(sequence)))
-            .then_some(true)
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use nexbridge_commands::SEQUENCE_STRIDE;
     use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest, build_setpoint};
-    use nexbridge_types::{NodeId, RoundReport, ServiceEvent, Setpoint, Signed};
+    use nexbridge_types::keys::SignerKey;
+    use nexbridge_types::{GatewaySet, NodeId, RoundReport, ServiceEvent};
     use rand::SeedableRng;
-    use std::time::Duration;
 
     const TIME: FleetTime = FleetTime(100_000);
 
@@ -246,7 +186,8 @@ mod tests {
         };
         view.handle_event(Instant(0), &ServiceEvent::Round(report));
         let is_accepted = |mask| {
-            view.check_setpoint_clock(Instant(0), &node, GatewaySet(mask))
+            view.build_submission_context(Instant(0))
+                .check_setpoint_clock(&node, GatewaySet(mask))
                 .is_ok()
         };
         assert_eq!([0b111, 0b001].map(is_accepted), [false, true]);
@@ -268,7 +209,9 @@ mod tests {
         ] {
             view.admission.stop.sequence = highest_sequence;
             let sequence = highest_sequence + step;
-            let outcome = view.check_setpoint_order(Instant(0), sequence, GatewaySet(mask));
+            let outcome = view
+                .build_submission_context(Instant(0))
+                .check_setpoint_order(sequence, GatewaySet(mask));
             assert_eq!(outcome.is_ok(), is_accepted, "{sequence}, {mask:b}");
         }
     }
@@ -285,7 +228,9 @@ mod tests {
         };
         view.handle_event(Instant(0), &ServiceEvent::Round(report));
         view.admission.stop.sequence = 900_000_000;
-        let outcome = view.check_setpoint_order(Instant(500_000), 900_003_000, gateways);
+        let outcome = view
+            .build_submission_context(Instant(500_000))
+            .check_setpoint_order(900_003_000, gateways);
         assert!(outcome.is_err(), "it is accepted");
     }
 
@@ -351,7 +296,9 @@ mod tests {
                 ..build_order(is_stopped, TIME.0)
             };
             view.set_stop_order(Instant(0), Some(order));
-            let refusal = view.complete_refusal(Instant(0), Refusal::new(RefusalCode::Stopped, ""));
+            let refusal = view
+                .build_submission_context(Instant(0))
+                .complete_refusal(Refusal::new(RefusalCode::Stopped, ""));
             assert_eq!(
                 refusal.superseding_key,
                 Some(hex::encode(expected_key.0).into())
@@ -369,7 +316,9 @@ mod tests {
             (0b1011, false, false),
             (0xffff, true, false),
         ] {
-            let outcome = view.check_gateways(GatewaySet(mask), is_override);
+            let outcome = view
+                .build_submission_context(Instant(0))
+                .check_gateways(GatewaySet(mask), is_override);
             assert_eq!(outcome.is_ok(), is_accepted, "{mask:b}");
         }
     }
@@ -379,9 +328,14 @@ mod tests {
         let (mut view, _) = start_gateway();
         for (stop_sequence, max_sequence) in [(0, 105_000_000), (160_000_000, 165_000_000)] {
             view.admission.stop.sequence = stop_sequence;
-            assert!(view.check_sequence_lead(Instant(0), max_sequence).is_ok());
             assert!(
-                view.check_sequence_lead(Instant(0), max_sequence + 1)
+                view.build_submission_context(Instant(0))
+                    .check_sequence_lead(max_sequence)
+                    .is_ok()
+            );
+            assert!(
+                view.build_submission_context(Instant(0))
+                    .check_sequence_lead(max_sequence + 1)
                     .is_err()
             );
         }
@@ -413,7 +367,11 @@ mod tests {
                 ..RoundReport::default()
             };
             view.handle_event(now, &ServiceEvent::Round(report));
-            let delivery = view.check_delivery(now, &node, masks.len() as u64, submitted_at);
+            let delivery = view.build_submission_context(now).check_delivery(
+                &node,
+                masks.len() as u64,
+                submitted_at,
+            );
             assert_eq!(delivery, expected, "{masks:?} with {present_mask:b}");
         }
     }

@@ -4,9 +4,9 @@ mod shortfall;
 mod sustainable;
 
 use super::*;
-use nexbridge_api::{BalancingState, Severity, Status};
+use nexbridge_api::{BalancingState, RefusalCode, Severity, Status};
 use nexbridge_fixtures::{OPERATOR_SECRET, SITE_CAPACITY_WH, build_manifest, build_setpoint};
-use nexbridge_types::{Energy, Power};
+use nexbridge_types::{Energy, Power, Signed};
 
 /// A fleet of 4,000 sites whose round counts `site_count`.
 fn build_view(site_count: u32, now: Instant) -> FleetView {

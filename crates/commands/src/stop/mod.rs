@@ -5,23 +5,23 @@
 
 mod entry;
 mod file;
+mod order;
 mod register;
 #[cfg(test)]
 mod tests;
 
-use crate::durable_file::{DurableFile, read_optional_file};
+pub use order::{StopConfirmation, StopOrder};
+
 use entry::{Claim, Entry, UNKNOWN_RELEASE_TIME};
 use nexbridge_protocol::ClockReading;
 use nexbridge_types::stop::KeyHistory;
 use nexbridge_types::{
     Channel, FleetParameters, FleetTime, Instant, NodeId, SecretKey, Service, ServiceEvent,
-    ServiceOutput, Signed, StopOrder, StopState,
+    ServiceOutput, Signed, StopState,
 };
 use register::{MAX_ORDER_COUNT, Register};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
-use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Above that of a full register that 16 gateways have countersigned.
 const MAX_PAYLOAD_LENGTH: usize = 1 << 16;
@@ -58,7 +58,11 @@ struct State {
     undated_release: Option<(Signed<StopOrder>, Option<ClockReading>)>,
     /// Whether an input has changed since the service last published the register.
     is_review_due: bool,
-    file: DurableFile,
+    /// Whether the register has been published since the last [`StopService::poll_store`].
+    is_store_due: bool,
+    /// The number of contents that [`StopService::poll_store`] has returned.
+    written_version: u64,
+    stored_version: u64,
     /// The summary of the register that was last written, and the first version of the file with it.
     written_order: (Option<StopOrder>, u64),
 }
@@ -168,19 +172,54 @@ impl State {
     }
 }
 
-/// The node's stop orders. Clones share them.
-#[derive(Clone)]
-pub struct StopHandle(Arc<Mutex<State>>);
+/// The orders in a node's stop file.
+#[derive(Default)]
+pub struct StoredOrders(Register);
 
-impl StopHandle {
-    /// The neighbors supply the orders again, so an unreadable file does not prevent a start.
-    pub(crate) fn open(data_directory: &Path, parameters: FleetParameters) -> Self {
-        let path = data_directory.join(file::FILE_NAME);
-        let register = read_optional_file(&path, |bytes| file::decode_register(bytes, &parameters))
-            .unwrap_or_default();
-        Self(Arc::new(Mutex::new(State {
-            written_order: (register.summarize_orders(), 0),
-            register,
+impl StoredOrders {
+    pub fn decode(content: &[u8], parameters: &FleetParameters) -> anyhow::Result<Self> {
+        file::decode_register(content, parameters).map(Self)
+    }
+}
+
+/// What a gateway needs in order to countersign orders.
+pub struct Countersigner {
+    pub secret: SecretKey,
+    /// False on an empty data directory, whose manifest may list keys that were removed long ago.
+    pub has_run_before: bool,
+    /// Whether an earlier run has had a fleet time that most sites had used.
+    pub had_established_time: bool,
+}
+
+/// A node's stop orders. Its driver stores what [`Self::poll_store`] returns, and reports that to
+/// [`Self::handle_stored`].
+pub struct StopService {
+    state: State,
+    /// `None` at a site.
+    countersigner: Option<Countersigner>,
+    /// Whether a round since the start has shown that the node's manifest is the fleet's.
+    has_current_manifest: bool,
+    /// Whether such a round has counted most sites. Fewer may all have lost their disks with the gateway.
+    has_reached_most_sites: bool,
+    /// The start of the round in force, if it is such a round. The node knows the revisions published until then.
+    reached_most_sites_at: Option<Instant>,
+    /// When this gateway first held each order of the register.
+    arrival_times: Vec<(StopOrder, Instant)>,
+    /// The register as the node has last applied, sent and written it.
+    published: Register,
+    outputs: VecDeque<ServiceOutput>,
+}
+
+impl StopService {
+    /// `stored` is the default at a node without a readable file. The neighbors then supply the orders again.
+    pub fn new(
+        parameters: FleetParameters,
+        stored: StoredOrders,
+        countersigner: Option<Countersigner>,
+    ) -> Self {
+        let published = stored.0.clone();
+        let mut state = State {
+            register: stored.0,
             key_history: KeyHistory::default(),
             voided_orders: Vec::new(),
             accepted_order: None,
@@ -188,28 +227,40 @@ impl StopHandle {
             parameters,
             peers: BTreeMap::new(),
             is_review_due: true,
-            file: DurableFile::new(path),
-        })))
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("no holder of the lock panics")
+            is_store_due: false,
+            written_version: 0,
+            stored_version: 0,
+            written_order: (published.summarize_orders(), 0),
+        };
+        state.merge_entries(&[]);
+        let stop_state = get_stop_state(&published);
+        report_stop(stop_state.is_stopped, false);
+        Self {
+            state,
+            countersigner,
+            has_current_manifest: false,
+            has_reached_most_sites: false,
+            reached_most_sites_at: None,
+            arrival_times: Vec::new(),
+            published,
+            outputs: VecDeque::from([ServiceOutput::ApplyStop(stop_state)]),
+        }
     }
 
     /// Returns the latest stop in force, or else the latest release, with the highest sequence of all orders.
     pub fn get_order(&self) -> Option<StopOrder> {
-        self.lock_state().register.summarize_orders()
+        self.state.register.summarize_orders()
     }
 
     /// Adds an operator's order. The node acts on it when it next polls its services.
-    pub fn merge_order(&self, order: Signed<StopOrder>) {
-        self.lock_state().submit_order(&order);
+    pub fn merge_order(&mut self, order: Signed<StopOrder>) {
+        self.state.submit_order(&order);
     }
 
     /// Adds a stop whose date only this gateway's wall clock has checked. If that date proves too early, the
     /// gateway corrects it, so that no older release ends the stop.
-    pub fn merge_undated_stop(&self, stop: Signed<StopOrder>) {
-        let mut state = self.lock_state();
+    pub fn merge_undated_stop(&mut self, stop: Signed<StopOrder>) {
+        let state = &mut self.state;
         if state.submit_order(&stop) {
             state.register.undated_stop = Some((stop, None));
         }
@@ -217,8 +268,8 @@ impl StopHandle {
 
     /// Adds a release that this gateway has accepted with neither the fleet time nor a gateway majority. It has the
     /// date of its stop, and ends none with an earlier date, which may have been given after it.
-    pub fn merge_undated_release(&self, release: Signed<StopOrder>) {
-        let mut state = self.lock_state();
+    pub fn merge_undated_release(&mut self, release: Signed<StopOrder>) {
+        let state = &mut self.state;
         if state.submit_order(&release) {
             (state.accepted_order, state.undated_release) = (None, Some((release, None)));
         }
@@ -227,13 +278,13 @@ impl StopHandle {
     /// Keeps older releases from ending the newest stop that this gateway has held. Must follow
     /// each accepted order at once, and then be repeated. Returns whether the services
     /// must be polled.
-    pub(crate) fn date_stop(
-        &self,
+    pub fn date_stop(
+        &mut self,
         established_time: Option<FleetTime>,
         secret: &SecretKey,
         mut read_clocks: impl FnMut() -> ClockReading,
     ) -> bool {
-        let mut state = self.lock_state();
+        let state = &mut self.state;
         let has_new_claims = state.endorse_accepted_order(established_time, secret)
             | state.date_release(established_time, secret, &mut read_clocks);
         let register = &mut state.register;
@@ -273,7 +324,7 @@ impl StopHandle {
     /// Succeeds if the order with `expected`, or a later one of its kind, is in force and stored at this
     /// gateway, and a gateway majority and a site hold it.
     pub fn check_delivery(&self, expected: StopState) -> Result<(), UnconfirmedOrder> {
-        let state = self.lock_state();
+        let state = &self.state;
         let is_expected = |order: &StopOrder| {
             order.state.is_stopped == expected.is_stopped && order.state >= expected
         };
@@ -289,74 +340,35 @@ impl StopHandle {
             Err(UnconfirmedOrder::NoMajority)
         } else if !site_entries.any(|other| other.order.value == entry.order.value) {
             Err(UnconfirmedOrder::NoSite)
-        } else if *written_order != summary || !state.file.is_stored(*version) {
+        } else if *written_order != summary || state.stored_version < *version {
             Err(UnconfirmedOrder::NotStored)
         } else {
             Ok(())
         }
     }
 
-    /// Returns why the newest orders are not on the disk, while writes fail.
-    pub fn get_storage_error(&self) -> Option<String> {
-        self.lock_state().file.get_error()
-    }
-
-    /// Blocks until the newest orders are stored, or one more write has failed.
-    pub(crate) fn close_file(&self) {
-        let mut state = self.lock_state();
-        let replacement = DurableFile::new(state.file.get_path().into());
-        let file = std::mem::replace(&mut state.file, replacement);
-        drop(state);
-        drop(file);
-    }
-}
-
-/// What a gateway needs in order to countersign orders.
-pub(crate) struct Countersigner {
-    pub secret: SecretKey,
-    /// False on an empty data directory, whose manifest may list keys that were removed long ago.
-    pub has_run_before: bool,
-    /// Whether an earlier run has had a fleet time that most sites had used.
-    pub had_established_time: bool,
-}
-
-pub(crate) struct StopService {
-    handle: StopHandle,
-    /// `None` at a site.
-    countersigner: Option<Countersigner>,
-    /// Whether a round since the start has shown that the node's manifest is the fleet's.
-    has_current_manifest: bool,
-    /// Whether such a round has counted most sites. Fewer may all have lost their disks with the gateway.
-    has_reached_most_sites: bool,
-    /// The start of the round in force, if it is such a round. The node knows the revisions published until then.
-    reached_most_sites_at: Option<Instant>,
-    /// When this gateway first held each order of the register.
-    arrival_times: Vec<(StopOrder, Instant)>,
-    /// The register as the node has last applied, sent and written it.
-    published: Register,
-    outputs: VecDeque<ServiceOutput>,
-}
-
-impl StopService {
-    pub fn new(handle: StopHandle, countersigner: Option<Countersigner>) -> Self {
-        let published = handle.lock_state().register.clone();
-        handle.lock_state().merge_entries(&[]);
-        let state = get_stop_state(&published);
-        report_stop(state.is_stopped, false);
-        Self {
-            handle,
-            countersigner,
-            has_current_manifest: false,
-            has_reached_most_sites: false,
-            reached_most_sites_at: None,
-            arrival_times: Vec::new(),
-            published,
-            outputs: VecDeque::from([ServiceOutput::ApplyStop(state)]),
+    /// Returns the next content of the node's stop file. Call it after `poll_output`. The first content has
+    /// version 1, and each further one the next version.
+    pub fn poll_store(&mut self) -> Option<Vec<u8>> {
+        let state = &mut self.state;
+        if !std::mem::take(&mut state.is_store_due) {
+            return None;
         }
+        state.written_version += 1;
+        let summary = self.published.summarize_orders();
+        if state.written_order.0 != summary {
+            state.written_order = (summary, state.written_version);
+        }
+        Some(file::encode_register(&self.published))
     }
 
-    fn record_arrival_times(&mut self, now: Instant, register: &Register) {
-        let arrivals = register.entries.iter().map(|entry| {
+    /// Takes the `version` of the newest content that is on the disk.
+    pub fn handle_stored(&mut self, version: u64) {
+        self.state.stored_version = version;
+    }
+
+    fn record_arrival_times(&mut self, now: Instant) {
+        let arrivals = self.state.register.entries.iter().map(|entry| {
             let order = entry.order.value.clone();
             (order, self.find_arrival_time(entry).unwrap_or(now))
         });
@@ -369,9 +381,10 @@ impl StopService {
     }
 
     /// [`Register::prune_entries`] must precede and follow.
-    fn endorse_entries(&self, state: &mut State, signer: &Countersigner) {
+    fn endorse_entries(&self, entries: &mut [Entry], signer: &Countersigner) {
+        let state = &self.state;
         let (parameters, secret) = (&state.parameters, &signer.secret);
-        for entry in &mut state.register.entries {
+        for entry in entries {
             let (key, is_stop) = (
                 entry.order.value.operator_key,
                 entry.order.value.state.is_stopped,
@@ -409,16 +422,17 @@ impl StopService {
 
     /// Countersigns the register, and applies, sends and stores it if it has changed.
     fn publish_register(&mut self, now: Instant) {
-        if !self.handle.lock_state().is_review_due {
+        if !self.state.is_review_due {
             return;
         }
-        let handle = self.handle.clone();
-        let mut state = handle.lock_state();
-        self.record_arrival_times(now, &state.register);
+        self.record_arrival_times(now);
         if let Some(signer) = &self.countersigner {
-            self.endorse_entries(&mut state, signer);
-            state.merge_entries(&[]);
+            let mut entries = std::mem::take(&mut self.state.register.entries);
+            self.endorse_entries(&mut entries, signer);
+            self.state.register.entries = entries;
+            self.state.merge_entries(&[]);
         }
+        let state = &mut self.state;
         state.is_review_due = false;
         if state.register == self.published {
             return;
@@ -431,11 +445,7 @@ impl StopService {
         }
         let peers = state.peers.keys();
         (self.outputs).extend(peers.map(|peer| build_message(*peer, &self.published)));
-        let version = (state.file).write_content(file::encode_register(&self.published));
-        let summary = self.published.summarize_orders();
-        if state.written_order.0 != summary {
-            state.written_order = (summary, version);
-        }
+        state.is_store_due = true;
     }
 }
 
@@ -468,7 +478,7 @@ impl Service for StopService {
                 peer,
                 is_new_session: true,
             } => {
-                self.handle.lock_state().peers.insert(peer, Vec::new());
+                self.state.peers.insert(peer, Vec::new());
                 if !self.published.entries.is_empty() {
                     self.outputs.push_back(build_message(peer, &self.published));
                 }
@@ -477,24 +487,24 @@ impl Service for StopService {
                 if let Ok(entries) = postcard::from_bytes::<Vec<Entry>>(payload)
                     && entries.len() <= MAX_ORDER_COUNT
                 {
-                    let mut state = self.handle.lock_state();
+                    let state = &mut self.state;
                     state.merge_entries(&entries);
                     state.peers.insert(*peer, entries);
                 }
             }
             ServiceEvent::ManifestChanged(manifest) => {
-                let (mut state, neighbors) = (self.handle.lock_state(), &manifest.neighbors);
+                let (state, neighbors) = (&mut self.state, &manifest.neighbors);
                 state.parameters = manifest.parameters.clone();
                 (state.peers).retain(|peer, _| neighbors.iter().any(|member| member.id == *peer));
                 state.merge_peer_registers();
             }
             ServiceEvent::OperatorKeyHistory(history) => {
-                let mut state = self.handle.lock_state();
+                let state = &mut self.state;
                 state.key_history.clone_from(history);
                 state.merge_peer_registers();
             }
             ServiceEvent::Round(report) if self.countersigner.is_some() => {
-                let mut state = self.handle.lock_state();
+                let state = &mut self.state;
                 let is_current = report.is_manifest_current
                     && report.site_count > 0
                     && !state.key_history.is_incomplete;

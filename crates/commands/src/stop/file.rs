@@ -5,7 +5,6 @@ use super::register::Register;
 use anyhow::{Result, ensure};
 use nexbridge_types::FleetParameters;
 
-pub const FILE_NAME: &str = "stop.bin";
 /// A file without it is one signed order, as releases up to 0.2.0 stored it.
 const PREFIX: &[u8] = b"nexbridge stop orders v2\n";
 

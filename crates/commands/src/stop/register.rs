@@ -2,9 +2,10 @@
 
 use super::MAX_STOP_AGE_MS;
 use super::entry::Entry;
+use crate::StopOrder;
 use nexbridge_protocol::ClockReading;
 use nexbridge_types::stop::KeyHistory;
-use nexbridge_types::{FleetParameters, FleetTime, Signed, StopOrder};
+use nexbridge_types::{FleetParameters, FleetTime, Signed};
 use serde::{Deserialize, Serialize};
 
 /// A register has one order, and more only after orders from wrong clocks or without a gateway majority.

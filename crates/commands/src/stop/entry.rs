@@ -1,9 +1,10 @@
 //! One stop order with the gateways' signed statements about it. It has no I/O.
 
+use crate::StopOrder;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::{Signable, Signature};
 use nexbridge_types::stop::{KeyHistory, KeyRemoval};
-use nexbridge_types::{FleetParameters, FleetTime, SecretKey, Signed, StopOrder};
+use nexbridge_types::{FleetParameters, FleetTime, SecretKey, Signed};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 

@@ -4,8 +4,6 @@ use super::*;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::stop::KeyRemoval;
 use nexbridge_types::{Member, Nameplate, NodeManifest, RoundReport};
-use std::time::Duration;
-use tempfile::TempDir;
 
 const FIRST: SecretKey = SecretKey::from_bytes([10; 32]);
 const SECOND: SecretKey = SecretKey::from_bytes([11; 32]);
@@ -73,24 +71,22 @@ fn sign_order(
 struct Host {
     service: StopService,
     is_stopped: bool,
-    directory: TempDir,
     /// `None` if version 0.2.0 signed the removal.
     removed_at_ms: Option<u64>,
 }
 
 impl Host {
-    fn start(index: usize, operators: &[SecretKey], directory: Option<TempDir>) -> Self {
+    fn start(index: usize, operators: &[SecretKey], content: Option<Vec<u8>>) -> Self {
         let countersigner = (index != SITE).then(|| Countersigner {
             secret: build_gateway_secret(index),
-            has_run_before: directory.is_some(),
-            had_established_time: directory.is_some(),
+            has_run_before: content.is_some(),
+            had_established_time: content.is_some(),
         });
-        let directory = directory.unwrap_or_else(|| tempfile::tempdir().unwrap());
-        let handle = StopHandle::open(directory.path(), build_parameters(operators));
+        let parameters = build_parameters(operators);
+        let stored = content.map(|content| StoredOrders::decode(&content, &parameters).unwrap());
         Self {
-            service: StopService::new(handle, countersigner),
+            service: StopService::new(parameters, stored.unwrap_or_default(), countersigner),
             is_stopped: false,
-            directory,
             removed_at_ms: Some(REMOVAL_TIME_MS),
         }
     }
@@ -129,8 +125,8 @@ impl Host {
         (self.service).handle_event(Instant(1), &ServiceEvent::Round(report));
     }
 
-    fn submit_order(&self, order: Signed<StopOrder>) {
-        self.service.handle.merge_order(order);
+    fn submit_order(&mut self, order: Signed<StopOrder>) {
+        self.service.merge_order(order);
     }
 }
 
@@ -293,54 +289,37 @@ fn release_ends_only_a_stop_with_a_lower_sequence_and_no_later_time() {
         mesh.submit_order(&[0], sign_order(&FIRST, true, 5, 5));
         mesh.connect_hosts(&ALL);
         mesh.assert_stopped(is_stopped);
-        let summary = mesh.0[0].service.handle.get_order().unwrap();
+        let summary = mesh.0[0].service.get_order().unwrap();
         assert_eq!(summary.state.sequence, sequence);
         mesh.submit_order(&ALL, sign_order(&FIRST, false, sequence + 1, 7));
         mesh.assert_stopped(false);
     }
 }
 
-fn wait_until(mut is_done: impl FnMut() -> bool) {
-    let start = std::time::Instant::now();
-    while !is_done() {
-        assert!(start.elapsed() < Duration::from_secs(60), "timed out");
-        std::thread::sleep(Duration::from_millis(5));
-    }
-}
-
 #[test]
 fn stop_is_delivered_only_with_a_majority_a_site_and_a_successful_write() {
-    let mut mesh = Mesh::start(&[FIRST]);
-    let (handle, stop) = (
-        mesh.0[0].service.handle.clone(),
-        sign_order(&FIRST, true, 1, 1),
-    );
-    let check_delivery = || handle.check_delivery(stop.value.state);
-    // No file can replace a directory.
-    let path = mesh.0[0].directory.path().join(file::FILE_NAME);
-    std::fs::create_dir(&path).unwrap();
+    let (mut mesh, stop) = (Mesh::start(&[FIRST]), sign_order(&FIRST, true, 1, 1));
+    let check_delivery = |mesh: &Mesh| mesh.0[0].service.check_delivery(stop.value.state);
     mesh.submit_order(&[0], stop.clone());
-    assert_eq!(check_delivery(), Err(UnconfirmedOrder::NoMajority));
+    assert_eq!(check_delivery(&mesh), Err(UnconfirmedOrder::NoMajority));
     mesh.connect_hosts(&[0, 1]);
-    assert_eq!(check_delivery(), Err(UnconfirmedOrder::NoSite));
+    assert_eq!(check_delivery(&mesh), Err(UnconfirmedOrder::NoSite));
     mesh.connect_hosts(&ALL);
-    wait_until(|| handle.get_storage_error().is_some());
-    assert_eq!(check_delivery(), Err(UnconfirmedOrder::NotStored));
+    assert_eq!(check_delivery(&mesh), Err(UnconfirmedOrder::NotStored));
+    let content = mesh.0[0].service.poll_store();
+    assert_eq!(check_delivery(&mesh), Err(UnconfirmedOrder::NotStored));
 
-    std::fs::remove_dir(&path).unwrap();
-    wait_until(|| check_delivery().is_ok());
-    assert_eq!(handle.get_storage_error(), None);
-    let reopened = StopHandle::open(mesh.0[0].directory.path(), build_parameters(&[FIRST]));
-    assert_eq!(reopened.get_order(), Some(stop.value));
+    mesh.0[0].service.handle_stored(1);
+    assert_eq!(check_delivery(&mesh), Ok(()));
+    let restarted = Host::start(0, &[FIRST], content);
+    assert_eq!(restarted.service.get_order(), Some(stop.value));
 }
 
 #[test]
 fn stop_of_an_earlier_release_spreads_although_its_key_is_removed() {
-    let directory = tempfile::tempdir().unwrap();
     let content = postcard::to_stdvec(&sign_order(&SECOND, true, 1, 1)).unwrap();
-    std::fs::write(directory.path().join(file::FILE_NAME), content).unwrap();
     let mut mesh = Mesh::start(&[FIRST]);
-    mesh.0[0] = Host::start(0, &[FIRST], Some(directory));
+    mesh.0[0] = Host::start(0, &[FIRST], Some(content));
     mesh.connect_hosts(&ALL);
     mesh.assert_stopped(true);
 }
@@ -414,10 +393,8 @@ fn release_that_one_gateway_stored_before_the_upgrade_ends_the_stop_of_another()
         (0, sign_order(&SECOND, true, 1, 1)),
         (2, sign_order(&SECOND, false, 2, 2)),
     ] {
-        let directory = tempfile::tempdir().unwrap();
         let content = postcard::to_stdvec(&order).unwrap();
-        std::fs::write(directory.path().join(file::FILE_NAME), content).unwrap();
-        mesh.0[index] = Host::start(index, &[FIRST], Some(directory));
+        mesh.0[index] = Host::start(index, &[FIRST], Some(content));
     }
     (mesh.0.iter_mut()).for_each(|host| host.removed_at_ms = None);
     mesh.connect_hosts(&ALL);
@@ -427,7 +404,7 @@ fn release_that_one_gateway_stored_before_the_upgrade_ends_the_stop_of_another()
 
 fn start_emptied_host_with_few_sites(index: usize) -> Host {
     let mut host = Host::start(index, &[FIRST, SECOND], None);
-    host.service.handle.lock_state().parameters.site_count = 6;
+    host.service.state.parameters.site_count = 6;
     host.handle_event(ServiceEvent::Round(RoundReport {
         is_manifest_current: true,
         site_count: 1,
@@ -532,16 +509,19 @@ fn stop_at_a_gateway_with_a_slow_clock_yields_only_to_a_release_after_its_accept
     for (accepted_at_ms, is_stopped) in [(60_000, true), (40_000, false)] {
         let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
         mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 50, 50_000));
-        let handle = mesh.0[0].service.handle.clone();
-        handle.merge_undated_stop(sign_order(&FIRST, true, 10, 10_000));
-        handle.date_stop(None, &secret, || build_reading(accepted_at_ms));
+        mesh.0[0]
+            .service
+            .merge_undated_stop(sign_order(&FIRST, true, 10, 10_000));
+        mesh.0[0]
+            .service
+            .date_stop(None, &secret, || build_reading(accepted_at_ms));
         mesh.exchange_messages(&[0]);
-        handle.close_file();
-        let directory = mesh.0.remove(0).directory;
-        mesh.0.insert(0, Host::start(0, &[FIRST], Some(directory)));
+        let content = mesh.0.remove(0).service.poll_store().unwrap();
+        mesh.0.insert(0, Host::start(0, &[FIRST], Some(content)));
         mesh.connect_hosts(&ALL);
-        let handle = &mesh.0[0].service.handle;
-        handle.date_stop(Some(FleetTime(100_000)), &secret, || build_reading(100_000));
+        mesh.0[0]
+            .service
+            .date_stop(Some(FleetTime(100_000)), &secret, || build_reading(100_000));
         mesh.exchange_messages(&ALL);
         mesh.assert_stopped(is_stopped);
         mesh.submit_order(&ALL, sign_order(&FIRST, false, 100, 100_000));
@@ -557,14 +537,17 @@ fn stop_at_an_isolated_gateway_outlasts_an_older_release_that_is_dated_ahead() {
         mesh.submit_order(&ALL[1..], sign_order(&FIRST, true, 899, 900_000));
         mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 900, 900_000));
         mesh.submit_order(&[0], sign_order(&FIRST, true, 20, 20_000));
-        let handle = mesh.0[0].service.handle.clone();
-        let date_stop = || handle.date_stop(Some(FleetTime(30_000)), &secret, || build_reading(0));
-        date_stop();
+        let date_stop = |mesh: &mut Mesh| {
+            mesh.0[0]
+                .service
+                .date_stop(Some(FleetTime(30_000)), &secret, || build_reading(0))
+        };
+        date_stop(&mut mesh);
         if is_released {
             mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 901, 25_000));
         }
         mesh.connect_hosts(&ALL);
-        date_stop();
+        date_stop(&mut mesh);
         mesh.exchange_messages(&ALL);
         mesh.assert_stopped(!is_released);
     }
@@ -578,8 +561,9 @@ fn returning_gateway_accepts_only_the_release_of_its_own_stop_from_a_fast_clock(
         mesh.submit_order(&[0], sign_order(&FIRST, true, 900, 900_000));
         mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 901, released_at_ms));
         mesh.connect_hosts(&ALL);
-        let handle = mesh.0[0].service.handle.clone();
-        handle.date_stop(Some(FleetTime(30_000)), &secret, || build_reading(0));
+        mesh.0[0]
+            .service
+            .date_stop(Some(FleetTime(30_000)), &secret, || build_reading(0));
         mesh.exchange_messages(&ALL);
         mesh.assert_stopped(is_stopped);
     }
@@ -588,12 +572,7 @@ fn returning_gateway_accepts_only_the_release_of_its_own_stop_from_a_fast_clock(
 #[test]
 fn emptied_gateway_that_is_catching_up_certifies_no_release() {
     let mut host = Host::start(0, &[FIRST, SECOND], None);
-    host.service
-        .handle
-        .lock_state()
-        .parameters
-        .gateway_keys
-        .truncate(1);
+    host.service.state.parameters.gateway_keys.truncate(1);
     host.handle_event(ServiceEvent::OperatorKeyHistory(KeyHistory {
         is_incomplete: true,
         ..KeyHistory::default()
@@ -636,12 +615,17 @@ fn removed_key_stops_nothing_through_a_gateway_that_has_not_noticed_its_partitio
 #[should_panic(expected = "[true, true, true, true]")]
 fn release_ends_an_earlier_stop_at_an_isolated_gateway_with_a_fast_clock() {
     let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
-    let handle = mesh.0[0].service.handle.clone();
-    handle.merge_undated_stop(sign_order(&FIRST, true, 900, 900_000));
-    handle.date_stop(None, &secret, || build_reading(10_000));
+    mesh.0[0]
+        .service
+        .merge_undated_stop(sign_order(&FIRST, true, 900, 900_000));
+    mesh.0[0]
+        .service
+        .date_stop(None, &secret, || build_reading(10_000));
     mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 20, 20_000));
     mesh.connect_hosts(&ALL);
-    handle.date_stop(Some(FleetTime(30_000)), &secret, || build_reading(30_000));
+    mesh.0[0]
+        .service
+        .date_stop(Some(FleetTime(30_000)), &secret, || build_reading(30_000));
     mesh.exchange_messages(&ALL);
     mesh.assert_stopped(false);
 }
@@ -653,12 +637,12 @@ fn removed_key_releases_no_stop_that_was_accepted_after_its_removal() {
         build_history(Some(REMOVAL_TIME_MS), Some(200)),
     ];
     for (revision, expected_sequence) in [(REMOVAL_REVISION, 1), (REMOVAL_REVISION - 1, 2)] {
-        let host = Host::start(1, &[FIRST], None);
-        let handle = &host.service.handle;
-        handle.lock_state().parameters.revision = revision;
+        let mut host = Host::start(1, &[FIRST], None);
+        host.service.state.parameters.revision = revision;
         host.submit_order(sign_order(&FIRST, true, 1, 1));
-        handle.date_stop(None, &build_gateway_secret(1), || build_reading(0));
-        let stop = handle.lock_state().register.entries[0].clone();
+        host.service
+            .date_stop(None, &build_gateway_secret(1), || build_reading(0));
+        let stop = host.service.state.register.entries[0].clone();
         let release = build_entry(sign_order(&SECOND, false, 2, 2), 1, 1);
         for history in &histories {
             let sequence = compute_sequence(&[stop.clone(), release.clone()], 3, history);
@@ -723,18 +707,23 @@ fn gateway_that_is_catching_up_witnesses_nothing() {
 #[test]
 fn reboot_with_an_earlier_wall_clock_revives_no_released_stop() {
     let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
-    let handle = mesh.0[0].service.handle.clone();
     let build_reading = |boot_id, wall_time_ms| ClockReading {
         wall_time: FleetTime(wall_time_ms),
         boot_id,
         uptime_ms: 1_000,
     };
-    handle.merge_undated_stop(sign_order(&FIRST, true, 10, 10_000));
-    handle.date_stop(None, &secret, || build_reading(1, 10_000));
+    mesh.0[0]
+        .service
+        .merge_undated_stop(sign_order(&FIRST, true, 10, 10_000));
+    mesh.0[0]
+        .service
+        .date_stop(None, &secret, || build_reading(1, 10_000));
     mesh.submit_order(&[1, 0, 2, SITE], sign_order(&FIRST, false, 50, 50_000));
-    handle.date_stop(Some(FleetTime(100_000)), &secret, || {
-        build_reading(2, 5_000)
-    });
+    mesh.0[0]
+        .service
+        .date_stop(Some(FleetTime(100_000)), &secret, || {
+            build_reading(2, 5_000)
+        });
     mesh.exchange_messages(&ALL);
     mesh.assert_stopped(false);
 }
@@ -746,18 +735,20 @@ fn isolated_stop_outlasts_exactly_the_older_releases_whether_or_not_their_future
     {
         for connected_at_ms in [30_000, 910_000] {
             let mut mesh = Mesh::start(&[FIRST]);
-            let date_stop = |mesh: &Mesh, index: usize, time_ms: Option<u64>| {
-                let (handle, secret) = (&mesh.0[index].service.handle, build_gateway_secret(index));
-                handle.date_stop(time_ms.map(FleetTime), &secret, || build_reading(0));
+            let date_stop = |mesh: &mut Mesh, index: usize, time_ms: Option<u64>| {
+                let secret = build_gateway_secret(index);
+                mesh.0[index]
+                    .service
+                    .date_stop(time_ms.map(FleetTime), &secret, || build_reading(0));
             };
             mesh.0[1].submit_order(sign_order(&FIRST, false, 900, 900_000));
-            date_stop(&mesh, 1, released_at_ms);
-            date_stop(&mesh, 1, Some(28_000));
+            date_stop(&mut mesh, 1, released_at_ms);
+            date_stop(&mut mesh, 1, Some(28_000));
             mesh.exchange_messages(&ALL[1..]);
             mesh.submit_order(&[0], sign_order(&FIRST, true, 20, 20_000));
-            date_stop(&mesh, 0, Some(20_000));
+            date_stop(&mut mesh, 0, Some(20_000));
             mesh.connect_hosts(&ALL);
-            date_stop(&mesh, 0, Some(connected_at_ms));
+            date_stop(&mut mesh, 0, Some(connected_at_ms));
             mesh.exchange_messages(&ALL);
             mesh.assert_stopped(is_stopped);
         }
@@ -768,19 +759,24 @@ fn isolated_stop_outlasts_exactly_the_older_releases_whether_or_not_their_future
 /// It reboots, and its links return at 100 s, when its wall clock shows `final_wall_time_ms`.
 fn run_stop_across_reboot(stop_wall_time_ms: u64, final_wall_time_ms: u64) -> Mesh {
     let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
-    let handle = mesh.0[0].service.handle.clone();
     let build_reading = |boot_id, wall_time_ms| ClockReading {
         wall_time: FleetTime(wall_time_ms),
         boot_id,
         uptime_ms: 1_000,
     };
-    handle.merge_undated_stop(sign_order(&FIRST, true, 10, stop_wall_time_ms));
-    handle.date_stop(None, &secret, || build_reading(1, stop_wall_time_ms));
+    mesh.0[0]
+        .service
+        .merge_undated_stop(sign_order(&FIRST, true, 10, stop_wall_time_ms));
+    mesh.0[0]
+        .service
+        .date_stop(None, &secret, || build_reading(1, stop_wall_time_ms));
     mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 50, 50_000));
     mesh.connect_hosts(&ALL);
-    handle.date_stop(Some(FleetTime(100_000)), &secret, || {
-        build_reading(2, final_wall_time_ms)
-    });
+    mesh.0[0]
+        .service
+        .date_stop(Some(FleetTime(100_000)), &secret, || {
+            build_reading(2, final_wall_time_ms)
+        });
     mesh.exchange_messages(&ALL);
     mesh
 }
@@ -835,8 +831,9 @@ fn release_under_a_provisional_time_ends_the_copy_of_its_stop_at_an_isolated_gat
     mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 30, 30_000));
     for time in [None, Some(FleetTime(40_000))] {
         for index in [1, 0] {
-            let handle = &mesh.0[index].service.handle;
-            handle.date_stop(time, &build_gateway_secret(index), || build_reading(0));
+            mesh.0[index]
+                .service
+                .date_stop(time, &build_gateway_secret(index), || build_reading(0));
             mesh.connect_hosts(&ALL);
         }
     }
@@ -847,8 +844,10 @@ fn release_under_a_provisional_time_ends_the_copy_of_its_stop_at_an_isolated_gat
 fn date_stops(mesh: &mut Mesh, indexes: &[usize], time_ms: u64) {
     for _ in 0..2 {
         for &index in indexes.iter().filter(|index| **index != SITE) {
-            let (handle, secret) = (&mesh.0[index].service.handle, build_gateway_secret(index));
-            handle.date_stop(Some(FleetTime(time_ms)), &secret, || build_reading(time_ms));
+            let secret = build_gateway_secret(index);
+            mesh.0[index]
+                .service
+                .date_stop(Some(FleetTime(time_ms)), &secret, || build_reading(time_ms));
         }
         mesh.exchange_messages(indexes);
     }
@@ -908,9 +907,12 @@ fn delivered_stop_outlasts_exactly_the_older_releases_that_are_dated_ahead() {
 fn release_without_the_fleet_time_and_a_majority_ends_no_stop_with_another_date() {
     for (stop_time_ms, is_stopped) in [(20_000, true), (600_000, false)] {
         let (mut mesh, majority) = (Mesh::start(&[FIRST]), [0, 1, SITE]);
-        let handle = mesh.0[2].service.handle.clone();
-        handle.merge_undated_release(sign_order(&FIRST, false, 602, 600_000));
-        handle.date_stop(None, &build_gateway_secret(2), || build_reading(0));
+        mesh.0[2]
+            .service
+            .merge_undated_release(sign_order(&FIRST, false, 602, 600_000));
+        mesh.0[2]
+            .service
+            .date_stop(None, &build_gateway_secret(2), || build_reading(0));
         mesh.exchange_messages(&[2]);
         mesh.submit_order(&majority, sign_order(&FIRST, true, 20, stop_time_ms));
         date_stops(&mut mesh, &majority, stop_time_ms);
@@ -991,9 +993,12 @@ fn run_return_after_undated_release(is_dated_first: bool) -> Mesh {
         mesh.submit_order(others, sign_order(&FIRST, is_stopped, time_ms, time_ms));
         date_stops(&mut mesh, others, time_ms);
     }
-    let handle = mesh.0[2].service.handle.clone();
-    handle.merge_undated_release(sign_order(&FIRST, false, 40_000, 30_000));
-    handle.date_stop(None, &build_gateway_secret(2), || build_reading(40_000));
+    mesh.0[2]
+        .service
+        .merge_undated_release(sign_order(&FIRST, false, 40_000, 30_000));
+    mesh.0[2]
+        .service
+        .date_stop(None, &build_gateway_secret(2), || build_reading(40_000));
     mesh.exchange_messages(others);
     if is_dated_first {
         date_stops(&mut mesh, others, 50_000);
@@ -1026,7 +1031,7 @@ fn run_stop_after_future_release(stop_time_ms: u64, is_retired: bool) -> Mesh {
     );
     date_stops(&mut mesh, &majority, stop_time_ms);
     for index in majority.into_iter().filter(|_| is_retired) {
-        let mut state = mesh.0[index].service.handle.lock_state();
+        let state = &mut mesh.0[index].service.state;
         state.parameters.gateway_keys.truncate(2);
     }
     mesh.connect_hosts(&ALL);

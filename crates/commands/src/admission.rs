@@ -4,13 +4,13 @@
 //! The watermark is stored after forwarding. A crash in between is covered by refusing commands
 //! that were issued before the gateway started. See `journal/setpoint-replay-protection.md`.
 
-use nexbridge_api::quantity::format_quantity;
-use nexbridge_api::{Refusal, RefusalCode};
-use nexbridge_commands::{
-    CONCURRENCY_WINDOW_MS, MAX_COMMAND_AGE, MAX_LIFETIME, SEQUENCE_STRIDE, compute_max_sequence,
+use crate::{
+    CONCURRENCY_WINDOW_MS, MAX_COMMAND_AGE, MAX_LIFETIME, Refusal, RefusalCode, SEQUENCE_STRIDE,
+    StopOrder, compute_max_sequence,
 };
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, Setpoint, StopOrder, StopState};
+use nexbridge_types::units::format_quantity;
+use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, Setpoint, StopState};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -47,12 +47,12 @@ const REMOVED_KEY: [u8; 32] = [0; 32];
 
 impl Watermark {
     /// Returns `None` once the gateway knows of the key's removal.
-    pub(super) fn get_operator_key(self) -> Option<SignerKey> {
+    pub fn get_operator_key(self) -> Option<SignerKey> {
         (self.operator_key != REMOVED_KEY).then_some(SignerKey(self.operator_key))
     }
 }
 
-pub(super) struct Admission {
+pub struct Admission {
     pub watermark: Option<Watermark>,
     /// The watermark as of when the gateway last held the command.
     pub confirmed_watermark: Option<Watermark>,

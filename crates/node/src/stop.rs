@@ -1,0 +1,153 @@
+//! Stores the stop service's orders in `stop.bin`, and shares the service with other threads.
+
+use crate::durable_file::{DurableFile, read_optional_file};
+use nexbridge_commands::{Countersigner, StopService, StoredOrders};
+use nexbridge_types::{Channel, FleetParameters, Instant, Service, ServiceEvent, ServiceOutput};
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+const FILE_NAME: &str = "stop.bin";
+
+struct State {
+    service: StopService,
+    /// It counts its versions as [`StopService::poll_store`] does.
+    file: DurableFile,
+}
+
+/// The node's stop service. Clones share it.
+#[derive(Clone)]
+pub struct StopHandle(Arc<Mutex<State>>);
+
+impl StopHandle {
+    /// The neighbors supply the orders again, so an unreadable file does not prevent a start.
+    pub(crate) fn open(
+        data_directory: &Path,
+        parameters: FleetParameters,
+        countersigner: Option<Countersigner>,
+    ) -> Self {
+        let path = data_directory.join(FILE_NAME);
+        let stored =
+            read_optional_file(&path, |content| StoredOrders::decode(content, &parameters));
+        Self(Arc::new(Mutex::new(State {
+            service: StopService::new(parameters, stored.unwrap_or_default(), countersigner),
+            file: DurableFile::new(path),
+        })))
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+
+    /// Calls `operation` under the lock, once the service knows which of its writes are stored.
+    pub fn with_service<T>(&self, operation: impl FnOnce(&mut StopService) -> T) -> T {
+        let State { service, file } = &mut *self.lock_state();
+        service.handle_stored(file.get_stored_version());
+        operation(service)
+    }
+
+    /// Returns why the newest orders are not on the disk, while writes fail.
+    pub fn get_storage_error(&self) -> Option<String> {
+        self.lock_state().file.get_error()
+    }
+
+    /// Blocks until the newest orders are stored, or one more write has failed.
+    pub(crate) fn close_file(&self) {
+        let mut state = self.lock_state();
+        let replacement = DurableFile::new(state.file.get_path().into());
+        let file = std::mem::replace(&mut state.file, replacement);
+        drop(state);
+        drop(file);
+    }
+}
+
+impl Service for StopHandle {
+    fn get_channel(&self) -> Option<Channel> {
+        self.lock_state().service.get_channel()
+    }
+
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        self.lock_state().service.handle_event(now, event);
+    }
+
+    fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        let mut state = self.lock_state();
+        let output = state.service.poll_output(now);
+        if let Some(content) = state.service.poll_store() {
+            state.file.write_content(content);
+        }
+        output
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.lock_state().service.poll_timeout()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_commands::{StopOrder, UnconfirmedOrder};
+    use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest};
+    use nexbridge_types::{FleetTime, NodeId, Signed, StopState};
+    use std::time::Duration;
+
+    fn wait_until(mut is_done: impl FnMut() -> bool) {
+        let start = std::time::Instant::now();
+        while !is_done() {
+            assert!(start.elapsed() < Duration::from_secs(60), "timed out");
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    /// The fleet has one gateway, and its site returns the gateway's register.
+    #[test]
+    fn stop_is_delivered_only_after_a_successful_write() {
+        let mut parameters = build_manifest(1).parameters;
+        parameters.gateway_keys = parameters.operator_keys.clone();
+        let stop = StopOrder {
+            fleet_id: parameters.fleet_id,
+            state: StopState {
+                sequence: 1,
+                is_stopped: true,
+            },
+            issued_at: FleetTime(1),
+            operator_key: parameters.operator_keys[0],
+        };
+        let countersigner = Countersigner {
+            secret: OPERATOR_SECRET,
+            has_run_before: true,
+            had_established_time: true,
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let mut handle =
+            StopHandle::open(directory.path(), parameters.clone(), Some(countersigner));
+        // No file can replace a directory.
+        let path = directory.path().join(FILE_NAME);
+        std::fs::create_dir(&path).unwrap();
+        let link_up = ServiceEvent::LinkUp {
+            peer: NodeId(0),
+            is_new_session: true,
+        };
+        handle.handle_event(Instant(0), &link_up);
+        handle.with_service(|service| {
+            service.merge_order(Signed::new(stop.clone(), &OPERATOR_SECRET))
+        });
+        while let Some(output) = handle.poll_output(Instant(0)) {
+            if let ServiceOutput::SendReliable { peer, payload } = output {
+                handle.handle_event(Instant(0), &ServiceEvent::Message { peer, payload });
+            }
+        }
+        let check_delivery = || handle.with_service(|service| service.check_delivery(stop.state));
+        wait_until(|| handle.get_storage_error().is_some());
+        assert_eq!(check_delivery(), Err(UnconfirmedOrder::NotStored));
+
+        std::fs::remove_dir(&path).unwrap();
+        wait_until(|| check_delivery().is_ok());
+        assert_eq!(handle.get_storage_error(), None);
+        let reopened = StopHandle::open(directory.path(), parameters, None);
+        assert_eq!(
+            reopened.with_service(|service| service.get_order()),
+            Some(stop)
+        );
+    }
+}
