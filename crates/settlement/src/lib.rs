@@ -27,10 +27,11 @@ pub use codec::{decode, encode};
 pub use commitment::{BlindingSeed, Commitment, CommitmentSum, Opening};
 pub use entry::{Counterparty, Entry, EntryError, Record};
 pub use header::{Header, PeriodTotals, Position};
-pub use period_opening::{PeriodOpening, SealedPeriodOpening};
-pub use reading::{
-    MaskedCharge, MeterState, OrientationStatus, Reading, RegisterOutage, Registers, Sample,
+pub use nexbridge_meter::{
+    MaskedCharge, MeterState, OrientationStatus, RegisterOutage, Registers, Sample,
 };
+pub use period_opening::{PeriodOpening, SealedPeriodOpening};
+pub use reading::Reading;
 pub use receipt::{LinkCommitment, LinkRecord, MAX_RECEIPT_INTERVAL_COUNT, Receipt, ReceiptHash};
 pub use schedule::Schedule;
 pub use site::SiteSettlement;

@@ -2,7 +2,6 @@
 
 use super::checkpoint::Checkpoint;
 use super::draft::Draft;
-use super::meter::{ChargeMask, Limits, MAX_READING_GAP_MS, build_sample};
 use super::recorder::{Recorder, is_undivided};
 use crate::store::{Gap, Migration, StoreRequest, StoredState};
 use crate::{
@@ -10,6 +9,7 @@ use crate::{
     Opening, Reading, Receipt, Sample, Schedule, SealedStatement, Sequence, Statement,
     StatementKey, merge_weight_ranges,
 };
+use nexbridge_meter::{ChargeMask, Limits, MAX_READING_GAP_MS, build_sample};
 use nexbridge_types::{BatteryReading, FleetTime, MeterSource, Signed};
 
 struct SavedReceipt {

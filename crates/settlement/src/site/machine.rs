@@ -4,7 +4,6 @@ use super::account::Account;
 use super::clearing::{Clearing, SignedLink};
 use super::draft::Draft;
 use super::headers::{HeaderBatch, HeaderBuffer};
-use super::meter::{ChargeMask, Limits, MAX_READING_GAP_MS};
 use super::recorder::Recorder;
 use super::replicas::Replicas;
 use super::retirement::Retirement;
@@ -17,6 +16,7 @@ use crate::{
     AcknowledgedReceipt, Entry, Interval, Receipt, Schedule, Sequence, StatementKey, StatementRoot,
 };
 use ed25519_dalek::SigningKey;
+use nexbridge_meter::{ChargeMask, Limits, MAX_READING_GAP_MS};
 use nexbridge_types::{
     BatteryReading, Channel, FleetTime, Instant, NodeManifest, RoundReport, SecretKey, Service,
     ServiceEvent, ServiceOutput, Signed,

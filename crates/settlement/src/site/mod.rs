@@ -22,7 +22,6 @@ mod held_replicas;
 mod key_shares;
 mod machine;
 mod masks;
-mod meter;
 mod recorder;
 mod replicas;
 mod retirement;

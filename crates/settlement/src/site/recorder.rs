@@ -3,8 +3,8 @@
 //! The invariant: the readings form a chain from the last billed sample, in which each starts at its
 //! predecessor's end. So whatever a disk loses, no energy is skipped or billed twice.
 
-use super::meter::{FreezeFilter, Limits, MAX_READING_GAP_MS, measure_gap};
 use crate::{Interval, MaskedCharge, Reading, Registers, Sample, Schedule};
+use nexbridge_meter::{FreezeFilter, Limits, MAX_READING_GAP_MS, measure_gap};
 use nexbridge_types::{BatteryReading, FleetTime};
 use std::cmp::Reverse;
 use std::ops::Range;

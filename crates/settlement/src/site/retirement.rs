@@ -1,6 +1,6 @@
 //! Decides whether a retiring site's receipt covers all of its energy.
 
-use super::meter::MAX_READING_GAP_MS;
+use nexbridge_meter::MAX_READING_GAP_MS;
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, FleetTime, Member};
 

@@ -6,10 +6,10 @@
 //! A site with an unverified time moves power, but books nothing, because a booking to a future interval
 //! is final. It keeps a series of readings, and divides their energy once it has the time.
 
-use super::meter::{ChargeMask, build_sample, has_decreased};
 use super::recorder::build_empty_reading;
 use super::timer::STORE_PERIOD_MS;
 use crate::{Interval, Reading, Sample, Schedule};
+use nexbridge_meter::{ChargeMask, build_sample, has_decreased};
 use nexbridge_types::{BatteryReading, FleetTime, Instant};
 use std::time::Duration;
 

@@ -1,9 +1,9 @@
 //! Selects the events for which a thread that runs [`super::SiteSettlement`] must be woken, and those that it may miss.
 
-use super::meter::has_decreased;
 use super::replicas::is_deferrable_message;
 use super::wire::{ClearingMessage, ClearingStep};
 use crate::transport::message::{Message, TRANSPORT_TAG, decode_tagged};
+use nexbridge_meter::has_decreased;
 use nexbridge_types::{BatteryReading, Instant, ServiceEvent};
 
 /// The other events may wait in a queue, if they keep their order and their times.

@@ -7,7 +7,7 @@ use nexbridge_types::{BatteryReading, FleetTime, Power};
 
 /// A [`Meter`], and what it would be without the power of the repeated readings. Those may also come
 /// from stalled registers at a constant power, so the charge level chooses between the two.
-pub(in crate::site) struct FreezeFilter {
+pub struct FreezeFilter {
     meter: Meter,
     frozen_meter: Meter,
     is_frozen: bool,

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 pub(super) const MS_PER_HOUR: f64 = 3_600_000.0;
 /// Readings that are further apart say nothing about the power between them.
-pub(in crate::site) const MAX_READING_GAP_MS: u64 = 3_000;
+pub const MAX_READING_GAP_MS: u64 = 3_000;
 /// Covers the disagreement between a device's energy registers and its power or charge level.
 pub(super) const RELATIVE_ERROR: f64 = 0.1;
 const ROUNDING_WH: f64 = 2.0;

@@ -17,7 +17,7 @@ const ONE_WAY_EFFICIENCY: f64 = 0.95;
 
 /// The secret summand of a site's [`MaskedCharge`] values.
 #[derive(Clone, Copy)]
-pub(in crate::site) struct ChargeMask(i64);
+pub struct ChargeMask(i64);
 
 impl ChargeMask {
     pub fn from_secret(secret: &SecretKey) -> Self {

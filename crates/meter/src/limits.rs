@@ -8,7 +8,7 @@ const TOLERANCE_S: i64 = 3;
 
 /// What a site's battery can do to its registers.
 #[derive(Clone, Copy)]
-pub(in crate::site) struct Limits {
+pub struct Limits {
     pub(super) rating_w: i64,
     pub(super) capacity_wh: i64,
     /// The step of the energy registers.

@@ -18,18 +18,19 @@ mod orientation;
 #[cfg(test)]
 mod property_tests;
 mod register;
+mod sample;
 mod step;
 #[cfg(test)]
 mod tests;
 mod trend;
 mod window;
 
-pub(super) use charge::ChargeMask;
-pub(super) use estimate::MAX_READING_GAP_MS;
-pub(super) use freeze::FreezeFilter;
-pub(super) use limits::Limits;
+pub use charge::ChargeMask;
+pub use estimate::MAX_READING_GAP_MS;
+pub use freeze::FreezeFilter;
+pub use limits::Limits;
+pub use sample::{MaskedCharge, MeterState, OrientationStatus, RegisterOutage, Registers, Sample};
 
-use crate::{MaskedCharge, MeterState, OrientationStatus, Registers, Sample};
 use charge::{ChargeChange, compute_earlier_charge};
 use discrepancy::Discrepancy;
 use estimate::Estimate;
@@ -46,18 +47,14 @@ const MAX_REGISTER_WH: i64 = 1 << 50;
 const MAX_REFRESH_PERIOD_MS: u64 = 300_000;
 
 /// Returns `reading` as the first sample of a meter.
-pub(super) fn build_sample(
-    time: FleetTime,
-    reading: &BatteryReading,
-    charge: MaskedCharge,
-) -> Sample {
+pub fn build_sample(time: FleetTime, reading: &BatteryReading, charge: MaskedCharge) -> Sample {
     let mut sample = Sample::new(time, read_registers(reading), charge);
     sample.meter.id = reading.meter_id;
     sample
 }
 
 /// Returns the energy between two samples of different processes, and whether it is an estimate.
-pub(super) fn measure_gap(start: Sample, end: Sample, limits: Limits) -> (Registers, bool) {
+pub fn measure_gap(start: Sample, end: Sample, limits: Limits) -> (Registers, bool) {
     let mut values = end.get_valid_values_wh().map(Energy);
     values.rotate_left(end.meter.is_reversed.into());
     let reading = BatteryReading {
@@ -87,7 +84,7 @@ fn read_registers(reading: &BatteryReading) -> Registers {
 }
 
 /// Whether a register is lower in `reading` than in `previous`.
-pub(super) fn has_decreased(previous: &BatteryReading, reading: &BatteryReading) -> bool {
+pub fn has_decreased(previous: &BatteryReading, reading: &BatteryReading) -> bool {
     (read_registers(reading) - read_registers(previous)).is_decrease()
 }
 
@@ -99,7 +96,7 @@ fn fits_estimates(values_wh: [i64; 2], estimates: [Estimate; 2]) -> bool {
 }
 
 #[derive(Clone)]
-pub(super) struct Meter {
+pub struct Meter {
     /// The discharge register and the charge register.
     registers: [Register; 2],
     window: Window,
