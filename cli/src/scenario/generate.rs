@@ -3,8 +3,8 @@
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use nexbridge_fleet::topology::mesh::MeshKind;
 use nexbridge_scenario::{
-    FaultPreset, GeneratorOptions, InverterPopulation, Scenario, SetpointPattern, Settings,
-    generate_scenario,
+    FaultPreset, FaultTiming, GeneratorOptions, InverterPopulation, Scenario, SetpointPattern,
+    Settings, TimerPopulation, generate_scenario,
 };
 use nexbridge_types::manifest::Finish;
 use std::path::PathBuf;
@@ -78,9 +78,15 @@ pub struct Arguments {
     /// Draw batteries from the rows `capacity_kwh,max_charge_kw,max_discharge_kw` of a file
     #[arg(long, value_name = "FILE", help_heading = "Fleet")]
     batteries: Option<PathBuf>,
+    /// Draw capacities from 0.35 to 400 MWh, so that a few sites hold much of the fleet
+    #[arg(long, conflicts_with = "batteries", help_heading = "Fleet")]
+    uneven_sites: bool,
     /// Ideal inverters, a mix of imperfect ones, or one imperfect model of a class at every site
     #[arg(long, value_name = "POPULATION", default_value_t, value_parser = build_name_parser::<InverterPopulation>(), help_heading = "Fleet")]
     inverters: InverterPopulation,
+    /// The inverters' reversion timers: exact, up to 1 s early, up to 2 s late, or a mix of the last two
+    #[arg(long, value_name = "POPULATION", default_value_t, value_parser = build_name_parser::<TimerPopulation>(), help_heading = "Fleet")]
+    timers: TimerPopulation,
     /// Kind of mesh
     #[arg(long, default_value_t, value_parser = build_name_parser::<MeshKind>(), help_heading = "Fleet")]
     mesh: MeshKind,
@@ -97,15 +103,24 @@ pub struct Arguments {
     /// Presets that occur in turn from 12 s until the end of the run
     #[arg(long, value_name = "PRESET", value_delimiter = ',', value_parser = build_name_parser::<FaultPreset>(), help_heading = "Faults")]
     faults: Vec<FaultPreset>,
-    /// Time between presets; each lasts two thirds of it
+    /// Time between presets
     #[arg(long, value_name = "SECONDS", default_value_t = GeneratorOptions::default().fault_period_s, help_heading = "Faults")]
     fault_period: f64,
+    /// Length of each preset [default: two thirds of the period]
+    #[arg(long, value_name = "SECONDS", help_heading = "Faults")]
+    fault_duration: Option<f64>,
+    /// Start each preset in the first second of its period, at a random phase, or around the next setpoint or settlement
+    #[arg(long, value_name = "TIMING", default_value_t, value_parser = build_name_parser::<FaultTiming>(), help_heading = "Faults")]
+    fault_timing: FaultTiming,
     /// Kill one random site for 5 s with this period
     #[arg(long, value_name = "SECONDS", help_heading = "Faults")]
     crash_period: Option<f64>,
     /// Datagram loss in each direction
     #[arg(long, value_name = "PERCENT", default_value_t = Settings::default().loss_percent, help_heading = "Faults")]
     loss: f64,
+    /// Round trips of 200 ms with 100 ms of jitter, and 5% loss
+    #[arg(long, conflicts_with = "loss", help_heading = "Faults")]
+    mobile_links: bool,
     /// Length of loss bursts; with 0, losses are independent
     #[arg(
         long,
@@ -125,16 +140,19 @@ where
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let directory = &arguments.directory;
-    let defaults = match arguments.duration < MIN_DURATION_FOR_DEFAULT_INTERVAL_S {
+    let mut defaults = match arguments.duration < MIN_DURATION_FOR_DEFAULT_INTERVAL_S {
         true => GeneratorOptions::default().settings,
         false => Settings::default(),
     };
+    defaults.loss_percent = arguments.loss;
+    if arguments.mobile_links {
+        defaults = defaults.with_mobile_links();
+    }
     let scenario = generate_scenario(&GeneratorOptions {
         site_count: arguments.sites,
         seed: arguments.seed,
         settings: Settings {
             duration_s: arguments.duration,
-            loss_percent: arguments.loss,
             loss_burst_s: arguments.loss_burst,
             settlement_interval_s: arguments
                 .settlement_interval
@@ -160,11 +178,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         peak_mw: arguments.peak_mw,
         initial_soc_percent: arguments.initial_soc.map(|bounds| bounds[0]..=bounds[1]),
         batteries_path: arguments.batteries,
+        has_uneven_sites: arguments.uneven_sites,
         inverters: arguments.inverters,
+        timers: arguments.timers,
         mesh: arguments.mesh,
         links_path: arguments.links,
         fault_presets: arguments.faults,
         fault_period_s: arguments.fault_period,
+        fault_duration_s: arguments.fault_duration,
+        fault_timing: arguments.fault_timing,
         crash_period_s: arguments.crash_period,
     })?;
     // Repeating a command is harmless, but a file with other content may hold manual edits.

@@ -29,6 +29,7 @@ impl Misbehavior {
     /// `None` if `action` is not a battery fault. Deactivation ignores `value`.
     pub fn from_fault(action: FaultAction, value: Option<f64>) -> Option<Self> {
         Some(match action {
+            FaultAction::KillWithBattery => Self::PowerCycle,
             FaultAction::BatteryTrip => Self::Trip,
             FaultAction::BatteryDerate => Self::Derate {
                 percent: value.unwrap_or(50.0),

@@ -4,10 +4,11 @@ use nexbridge_battery::{ChargeOffset, TrueCharge};
 use nexbridge_battery_simulator::{
     BatteryBank, BatteryModel, BatteryParameters, LimitViolations, Misbehavior,
 };
-use nexbridge_scenario::Inverter;
+use nexbridge_scenario::{Inverter, RevertTimer};
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, Power, SecretKey};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
 
 /// 400 kW of charge, 720 kW of discharge (200 Wh per second), 90% efficiency each way.
 fn create_model(capacity_wh: i64, charge_percent: f64) -> BatteryModel {
@@ -378,4 +379,54 @@ fn meter_misbehaviors_change_only_the_registers() {
         );
         assert_near(model.get_net_energy_wh(), 139_990.0, 1e-3);
     }
+}
+
+/// Returns the first millisecond at which the power falls, after one write with a timeout of 3 s.
+fn find_expiry_ms(revert_timer: RevertTimer, write_ms: u64) -> u64 {
+    let inverter = Inverter {
+        revert_timer,
+        ..Inverter::IDEAL
+    };
+    let mut model = create_model_with_inverter(1_000_000, 50.0, inverter)
+        .with_revert_timeout(Duration::from_secs(3));
+    model.set_power(from_millis(write_ms), Power(360_000));
+    let mut times_ms = write_ms + 1_000..write_ms + 10_000;
+    let expiry_ms = times_ms.find(|time_ms| {
+        model.advance(from_millis(*time_ms));
+        model.get_power() < Power(360_000)
+    });
+    expiry_ms.unwrap()
+}
+
+#[test]
+fn inexact_timers_expire_on_a_free_running_tick() {
+    for (timer, period_ms, expected_ms) in [
+        (RevertTimer::Exact, 1, 3_001..=3_001),
+        (RevertTimer::WholeSeconds, 1_000, 2_001..=3_001),
+        (RevertTimer::Late { max_delay_s: 2.0 }, 2_000, 3_001..=5_001),
+    ] {
+        let phase_ms = find_expiry_ms(timer, 0) % period_ms;
+        let durations_ms = (0..2_000).step_by(50).map(|write_ms| {
+            let expiry_ms = find_expiry_ms(timer, write_ms);
+            assert_eq!(expiry_ms % period_ms, phase_ms, "{timer:?}");
+            expiry_ms - write_ms
+        });
+        let durations_ms: Vec<_> = durations_ms.collect();
+        let (shortest_ms, longest_ms) = expected_ms.into_inner();
+        assert!((shortest_ms..=shortest_ms + 50).contains(durations_ms.iter().min().unwrap()));
+        assert!((longest_ms - 50..=longest_ms).contains(durations_ms.iter().max().unwrap()));
+    }
+}
+
+#[test]
+fn power_cycle_drops_the_power_at_once_until_the_next_write() {
+    let mut model = create_model(1_000_000, 50.0);
+    model.set_power(from_millis(0), Power(360_000));
+    model.set_misbehavior(from_millis(200), Misbehavior::PowerCycle, true);
+    for time_ms in [200, 600] {
+        model.advance(from_millis(time_ms));
+        assert_eq!(model.get_power(), Power::ZERO);
+    }
+    hold_power(&mut model, 1..2, 100_000);
+    assert_eq!(model.get_power(), Power(100_000));
 }

@@ -40,10 +40,16 @@ pub enum FaultAction {
     Wipe,
     /// Kill, then restart with the data directory from before the last settlement.
     Rollback,
+    /// Like `Kill`, and the battery stops at once instead of holding its power until its timer expires.
+    KillWithBattery,
     /// `value` percent loss in both directions of the listed nodes' links.
     Loss,
     /// `value` percent loss of the datagrams that the listed nodes send.
     LossOutbound,
+    /// `value` percent loss (default 100) in both directions of the links between two listed nodes.
+    LinkLoss,
+    /// The same, only from the lower id to the higher one.
+    LinkLossOneWay,
     /// The wall clock is offset by `value` seconds.
     ClockSkew,
     /// The site adds `value` MW (default 40) to every knot of its offer and to its metered lane.
@@ -91,12 +97,22 @@ pub enum FaultAction {
 impl FaultAction {
     /// Whether the process is dead for the duration.
     pub fn is_kill(self) -> bool {
-        matches!(self, Self::Kill | Self::Wipe | Self::Rollback)
+        matches!(
+            self,
+            Self::Kill | Self::Wipe | Self::Rollback | Self::KillWithBattery
+        )
     }
 
     /// Whether [`crate::NetworkModel`] applies the action.
     pub fn is_network(self) -> bool {
-        matches!(self, Self::Partition | Self::Loss | Self::LossOutbound)
+        matches!(
+            self,
+            Self::Partition
+                | Self::Loss
+                | Self::LossOutbound
+                | Self::LinkLoss
+                | Self::LinkLossOneWay
+        )
     }
 
     /// Whether the battery model applies the action.
@@ -109,8 +125,9 @@ impl FaultAction {
         (Self::LieOffer..=Self::LieTime).contains(&self)
     }
 
-    fn get_default_value(self) -> Option<f64> {
+    pub(crate) fn get_default_value(self) -> Option<f64> {
         match self {
+            Self::LinkLoss | Self::LinkLossOneWay => Some(100.0),
             Self::ChargeSteps => Some(1.0),
             Self::LieOffer | Self::LieCurve => Some(40.0),
             Self::LieAge => Some(0.7),
@@ -122,7 +139,11 @@ impl FaultAction {
     /// The valid range of `value`, or `None` if the action takes no value.
     fn get_value_range(self) -> Option<RangeInclusive<f64>> {
         match self {
-            Self::Loss | Self::LossOutbound | Self::BatteryDerate => Some(0.0..=100.0),
+            Self::Loss
+            | Self::LossOutbound
+            | Self::LinkLoss
+            | Self::LinkLossOneWay
+            | Self::BatteryDerate => Some(0.0..=100.0),
             Self::ChargeSteps => Some(0.001..=100.0),
             Self::ClockSkew | Self::LieAge | Self::LieTime => Some(-1e9..=1e9),
             Self::LieOffer | Self::LieCurve => Some(-1e6..=1e6),
@@ -247,7 +268,8 @@ pub fn read_faults(
                 format!("the faults exceed the limit of {MAX_TOTAL_NODE_COUNT} listed nodes");
             return Err(row.build_error(message));
         }
-        if action.is_battery() && nodes.iter().any(|id| id.is_gateway()) {
+        let needs_battery = action.is_battery() || action == FaultAction::KillWithBattery;
+        if needs_battery && nodes.iter().any(|id| id.is_gateway()) {
             return Err(row.reject_value("sites", "lists a gateway, which has no battery"));
         }
         if action.is_lie() && nodes.iter().any(|id| id.is_gateway()) {

@@ -2,11 +2,13 @@
 
 use nexbridge_tables::error::FileError;
 use nexbridge_tables::input::{MAX_SITE_COUNT, Site, find_site_index};
-use nexbridge_tables::table::{Row, format_number, normalize_name, read_table, write_table};
+use nexbridge_tables::table::{
+    Columns, Row, format_number, normalize_name, read_columns, write_table,
+};
 use nexbridge_types::Nameplate;
 use std::path::Path;
 
-const COLUMNS: [&str; 14] = [
+const COLUMNS: [&str; 16] = [
     "site_id",
     "device_class",
     "capacity_mwh",
@@ -21,9 +23,13 @@ const COLUMNS: [&str; 14] = [
     "reading_refresh_s",
     "reading_noise_percent",
     "hidden_limit_percent",
+    "revert_timer",
+    "revert_delay_s",
 ];
 /// The first columns are for the reader of the file. Ratings come from `sites.csv`.
 const FIRST_PARAMETER_COLUMN: usize = 4;
+/// A file without the last columns has exact timers.
+const FIRST_TIMER_COLUMN: usize = 14;
 
 /// A label for a family of parameters. It has no effect on the model.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::Display, strum::EnumString)]
@@ -35,6 +41,30 @@ pub enum InverterClass {
     Slow,
     #[default]
     Other,
+}
+
+/// When a reversion timer expires, relative to its timeout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum RevertTimer {
+    #[default]
+    Exact,
+    /// A free-running tick of 1 s counts the timeout down, so it expires up to 1 s early.
+    WholeSeconds,
+    /// A free-running tick of `max_delay_s` checks for the expiry, so it is up to that late.
+    Late { max_delay_s: f64 },
+}
+
+impl RevertTimer {
+    /// The longest delay that SunSpec's conformance test accepts.
+    pub const MAX_CONFORMING_DELAY_S: f64 = 2.0;
+
+    pub fn get_max_delay_s(self) -> f64 {
+        match self {
+            Self::Late { max_delay_s } => max_delay_s,
+            Self::Exact | Self::WholeSeconds => 0.0,
+        }
+    }
 }
 
 /// A setpoint passes the dead time, the gain and offset, the limits, the ramp limit and the lag, in
@@ -57,6 +87,7 @@ pub struct Inverter {
     pub reading_noise_percent: f64,
     /// A limit in both directions that the device does not report.
     pub hidden_limit_percent: f64,
+    pub revert_timer: RevertTimer,
 }
 
 impl Inverter {
@@ -72,7 +103,18 @@ impl Inverter {
         reading_refresh_s: 0.0,
         reading_noise_percent: 0.0,
         hidden_limit_percent: 100.0,
+        revert_timer: RevertTimer::Exact,
     };
+
+    /// Whether it follows and measures setpoints like [`Self::IDEAL`], whatever its timer.
+    pub fn has_ideal_response(&self) -> bool {
+        let ideal = Self {
+            class: self.class,
+            revert_timer: self.revert_timer,
+            ..Self::IDEAL
+        };
+        *self == ideal
+    }
 
     /// Returns the steady power in W for `setpoint_w`.
     pub fn compute_steady_power(&self, nameplate: &Nameplate, setpoint_w: f64) -> f64 {
@@ -90,6 +132,21 @@ impl Inverter {
             self.compute_steady_power(nameplate, -nameplate.max_charge.0 as f64),
             self.compute_steady_power(nameplate, nameplate.max_discharge.0 as f64),
         )
+    }
+}
+
+fn parse_timer(row: &Row) -> Result<RevertTimer, FileError> {
+    let delay_s = row.get_optional_number("revert_delay_s", 0.0..=60.0)?;
+    let name = normalize_name(row.get_text("revert_timer"));
+    match (name.as_str(), delay_s.filter(|delay_s| *delay_s > 0.0)) {
+        ("" | "exact", None) => Ok(RevertTimer::Exact),
+        ("whole_seconds", None) => Ok(RevertTimer::WholeSeconds),
+        ("" | "late", Some(max_delay_s)) => Ok(RevertTimer::Late { max_delay_s }),
+        ("late", None) => Err(row.reject_value("revert_timer", "needs a revert_delay_s above 0")),
+        ("exact" | "whole_seconds", Some(_)) => {
+            Err(row.reject_value("revert_delay_s", "applies only to the revert_timer `late`"))
+        }
+        _ => Err(row.reject_value("revert_timer", "is not one of exact, whole_seconds, late")),
     }
 }
 
@@ -115,15 +172,20 @@ fn parse_inverter(row: &Row) -> Result<Inverter, FileError> {
         reading_refresh_s: row.get_number("reading_refresh_s", 0.0..=60.0)?,
         reading_noise_percent: row.get_number("reading_noise_percent", 0.0..=100.0)?,
         hidden_limit_percent: row.get_number("hidden_limit_percent", 0.0..=100.0)?,
+        revert_timer: parse_timer(row)?,
     })
 }
 
 /// Returns one inverter for each of `sites`, which must be sorted by id. Rows of other sites are
 /// ignored, so that one population serves fleets of any size.
 pub fn read_inverters(path: &Path, sites: &[Site]) -> Result<Vec<Inverter>, FileError> {
-    let required = [&COLUMNS[..1], &COLUMNS[FIRST_PARAMETER_COLUMN..]].concat();
+    let parameters = &COLUMNS[FIRST_PARAMETER_COLUMN..FIRST_TIMER_COLUMN];
+    let columns = Columns {
+        required: &[&COLUMNS[..1], parameters].concat(),
+        optional: &COLUMNS[FIRST_TIMER_COLUMN..],
+    };
     let mut rows = vec![None; sites.len()];
-    read_table(path, &required, MAX_SITE_COUNT, |row| {
+    read_columns(path, columns, MAX_SITE_COUNT, |row| {
         let inverter = parse_inverter(row)?;
         if let Some(index) = find_site_index(sites, row.get_site_id("site_id")?)
             && let Some((line, _)) = rows[index].replace((row.line, inverter))
@@ -161,6 +223,8 @@ pub fn write_inverters(
             format_number(inverter.reading_refresh_s),
             format_number(inverter.reading_noise_percent),
             format_number(inverter.hidden_limit_percent),
+            <&str>::from(inverter.revert_timer).to_owned(),
+            format_number(inverter.revert_timer.get_max_delay_s()),
         ]
     });
     write_table(path, COLUMNS, rows)

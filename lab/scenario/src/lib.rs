@@ -17,11 +17,11 @@ pub mod traces;
 pub use check::{CentralDispatcher, Report, Verdict, check_promises};
 pub use fault::{Fault, FaultAction, read_faults, write_faults};
 pub use generate::{
-    FaultPreset, GenerateError, GeneratorOptions, InverterPopulation, SetpointPattern,
-    generate_inverters, generate_scenario,
+    FaultPreset, FaultTiming, GenerateError, GeneratorOptions, InverterPopulation, SetpointPattern,
+    TimerPopulation, assign_timers, generate_inverters, generate_scenario,
 };
 pub use html::write_report;
-pub use inverter::{Inverter, InverterClass, read_inverters, write_inverters};
+pub use inverter::{Inverter, InverterClass, RevertTimer, read_inverters, write_inverters};
 pub use network::{Delivery, NetworkModel};
 pub use nexbridge_tables::error::FileError;
 pub use nexbridge_tables::input::{

@@ -82,6 +82,12 @@ impl NetworkModel {
             loss_percent = loss_percent.max(match fault.action {
                 FaultAction::Partition if lists_source != lists_destination => 100.0,
                 FaultAction::LossOutbound if !lists_source => 0.0,
+                FaultAction::LinkLoss | FaultAction::LinkLossOneWay
+                    if lists_source != lists_destination =>
+                {
+                    0.0
+                }
+                FaultAction::LinkLossOneWay if source > destination => 0.0,
                 _ => fault.value.unwrap_or(0.0),
             });
         }

@@ -88,6 +88,10 @@ impl Scenario {
         *self.inverters.get(site_index).unwrap_or(&Inverter::IDEAL)
     }
 
+    pub fn has_field_inverters(&self) -> bool {
+        !self.inverters.iter().all(Inverter::has_ideal_response)
+    }
+
     /// Returns what the operator publishes for `prices`, by ascending interval.
     pub fn list_price_changes(&self) -> Vec<PriceChange> {
         let interval_s = f64::from(self.settings.settlement_interval_s);

@@ -74,6 +74,21 @@ impl Settings {
         Ok(settings)
     }
 
+    pub fn with_mobile_links(self) -> Self {
+        Self {
+            loss_percent: 5.0,
+            round_trip_ms: 200.0,
+            jitter_ms: 100.0,
+            ..self
+        }
+    }
+
+    /// Whether the longest round trip or the loss exceeds that of `other`.
+    pub(crate) fn has_slower_links(&self, other: &Self) -> bool {
+        self.round_trip_ms + self.jitter_ms > other.round_trip_ms + other.jitter_ms
+            || self.loss_percent > other.loss_percent
+    }
+
     /// The extra time until status counts every site with `diffuse`: four of its longer epoch periods, of which
     /// two precede the first term, and the wait for an instance.
     pub fn get_diffusion_startup(&self) -> Duration {

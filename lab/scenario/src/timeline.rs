@@ -84,6 +84,11 @@ impl NodeState {
             _ => DiskState::Intact,
         });
         match fault.action {
+            FaultAction::KillWithBattery if is_start => {
+                let kill = (!is_dead).then_some(NodeChange::Kill);
+                let stop = NodeChange::StartBatteryFault(fault.action, None);
+                kill.into_iter().chain([stop]).collect()
+            }
             action if action.is_kill() && is_dead => vec![],
             action if action.is_kill() && is_start => vec![NodeChange::Kill],
             action if action.is_kill() => {

@@ -191,3 +191,40 @@ fn schedule_repeats_each_setpoint_every_10_seconds() {
     ]);
     assert_eq!(scenario.build_setpoint_schedule(), expected);
 }
+
+#[test]
+fn link_faults_affect_only_the_links_between_listed_nodes() {
+    let pairs = [(1, 2), (2, 1), (1, 3), (3, 2)];
+    for (action, expected) in [
+        (LinkLoss, [100.0, 100.0, 2.0, 2.0]),
+        (LinkLossOneWay, [100.0, 2.0, 2.0, 2.0]),
+    ] {
+        let faults = [build_fault(action, &[1, 2], 5.0, 6.0, Some(100.0))];
+        let network = NetworkModel::new(&Settings::default(), &faults, 1);
+        let list_losses = |time_s| {
+            pairs.map(|(source, destination)| {
+                network.get_loss_percent(time_s, NodeId(source), NodeId(destination))
+            })
+        };
+        assert_eq!(list_losses(5.5), expected, "{action}");
+        assert_eq!(list_losses(6.0), [2.0; 4], "{action}");
+    }
+}
+
+#[test]
+fn kill_with_battery_stops_the_battery_of_a_running_and_of_a_dead_site() {
+    let faults = [
+        build_fault(Kill, &[1], 1.0, 3.0, None),
+        build_fault(KillWithBattery, &[1, 2], 2.0, 4.0, None),
+    ];
+    let events = build_timeline(&faults, 10.0);
+    let stop = NodeChange::StartBatteryFault(KillWithBattery, None);
+    let restart = NodeChange::Restart(DiskState::Intact);
+    let [first, second] = [NodeId(1), NodeId(2)];
+    assert_eq!(
+        events[1].changes,
+        [(first, stop), (second, NodeChange::Kill), (second, stop)]
+    );
+    assert_eq!(events[2].changes, []);
+    assert_eq!(events[3].changes, [(first, restart), (second, restart)]);
+}

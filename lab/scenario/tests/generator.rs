@@ -2,7 +2,8 @@
 
 use nexbridge_fleet::topology::mesh::{MeshKind, generate_mesh};
 use nexbridge_scenario::{
-    FaultPreset, GeneratorOptions, Scenario, SetpointPattern, generate_scenario,
+    Fault, FaultPreset, FaultTiming, GeneratorOptions, RevertTimer, Scenario, SetpointPattern,
+    TimerPopulation, generate_scenario,
 };
 use nexbridge_types::NodeId;
 use petgraph::graph::UnGraph;
@@ -69,8 +70,10 @@ fn scenario_with_every_preset_is_reproducible_and_round_trips() {
             .collect(),
         fault_period_s: 4.0,
         crash_period_s: Some(7.0),
+        timers: TimerPopulation::Mixed,
         ..GeneratorOptions::default()
     };
+    options.settings.duration_s = 12.0 + 4.0 * FaultPreset::VARIANTS.len() as f64;
     let scenario = generate_scenario(&options).unwrap();
     let directory = tempfile::tempdir().unwrap();
     scenario.save(directory.path()).unwrap();
@@ -151,4 +154,104 @@ fn inverter_populations_survive_their_file_and_have_one_model_per_vendor() {
             name == "mixed"
         );
     }
+}
+
+fn generate_preset(preset: FaultPreset, fault_timing: FaultTiming, seed: u64) -> Vec<Fault> {
+    let options = GeneratorOptions {
+        site_count: 200,
+        seed,
+        fault_presets: vec![preset],
+        fault_period_s: 60.0,
+        fault_duration_s: Some(20.0),
+        fault_timing,
+        ..GeneratorOptions::default()
+    };
+    generate_scenario(&options).unwrap().faults
+}
+
+#[test]
+fn fault_timings_cover_their_phases() {
+    for (timing, expected_s) in [
+        (FaultTiming::Fixed, 12.0..13.0),
+        (FaultTiming::Random, 12.0..70.0),
+        (FaultTiming::Setpoint, 19.7..20.5),
+        (FaultTiming::Settlement, 29.0..38.0),
+    ] {
+        let faults = (0..200).flat_map(|seed| generate_preset(FaultPreset::Kill, timing, seed));
+        let width_s = expected_s.end - expected_s.start;
+        let mut counts = [0; 8];
+        for fault in faults {
+            let position = (fault.time_s - expected_s.start) / width_s;
+            assert!(
+                (-1e-9..=1.0 + 1e-9).contains(&position),
+                "{timing}: {fault:?}"
+            );
+            counts[((position * 8.0) as usize).min(7)] += 1;
+        }
+        assert!(!counts.contains(&0), "{timing}: {counts:?}");
+    }
+}
+
+#[test]
+fn restart_wave_restarts_each_of_its_sites_once() {
+    let faults = generate_preset(FaultPreset::RestartWave, FaultTiming::Fixed, 1);
+    let nodes = faults.iter().flat_map(|fault| &fault.nodes);
+    let distinct: std::collections::BTreeSet<_> = nodes.clone().collect();
+    assert_eq!((faults.len(), nodes.count(), distinct.len()), (10, 60, 60));
+    assert!(faults[9].time_s - faults[0].time_s > 16.0);
+}
+
+#[test]
+fn stalls_and_flapping_repeat_on_the_same_sites_without_overlap() {
+    for (preset, site_count, max_duration_s) in [
+        (FaultPreset::Stall, 5, 0.5),
+        (FaultPreset::SlowHost, 5, 0.12),
+        (FaultPreset::Flapping, 60, 2.0),
+    ] {
+        let faults = generate_preset(preset, FaultTiming::Fixed, 1);
+        assert!(
+            faults.len() > 5 && faults[0].nodes.len() == site_count,
+            "{preset}"
+        );
+        for pair in faults.windows(2) {
+            assert_eq!(pair[0].nodes, pair[1].nodes);
+            assert!(pair[0].get_end_s() < pair[1].time_s, "{preset}");
+            assert!(pair[0].duration_s <= Some(max_duration_s), "{preset}");
+        }
+    }
+}
+
+#[test]
+fn one_percent_of_uneven_sites_has_over_a_fifth_of_the_capacity() {
+    let options = GeneratorOptions {
+        has_uneven_sites: true,
+        ..GeneratorOptions::default()
+    };
+    let sites = generate_scenario(&options).unwrap().sites;
+    let mut capacities_wh = Vec::from_iter(sites.iter().map(|site| site.nameplate.capacity.0));
+    capacities_wh.sort_unstable();
+    let largest_wh: i64 = capacities_wh.iter().rev().take(40).sum();
+    assert!(5 * largest_wh > capacities_wh.iter().sum());
+}
+
+#[test]
+fn timers_change_no_other_parameter_of_the_inverters() {
+    let generate_with_timers = |timers| {
+        let options = GeneratorOptions {
+            site_count: 50,
+            inverters: "mixed".parse().unwrap(),
+            timers,
+            ..GeneratorOptions::default()
+        };
+        generate_scenario(&options).unwrap()
+    };
+    let mut scenario = generate_with_timers(TimerPopulation::Mixed);
+    let mut late_count = 0;
+    for inverter in &mut scenario.inverters {
+        let timer = std::mem::take(&mut inverter.revert_timer);
+        assert_ne!(timer, RevertTimer::Exact);
+        late_count += usize::from(timer != RevertTimer::WholeSeconds);
+    }
+    assert!((15..=35).contains(&late_count), "{late_count}");
+    assert_eq!(scenario, generate_with_timers(TimerPopulation::Exact));
 }

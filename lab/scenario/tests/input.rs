@@ -274,3 +274,31 @@ fn inverters_need_one_row_per_site_and_ignore_other_sites() {
     assert_error(read_rows(&[0, 1]), "no row for site 5");
     assert_error(read_rows(&[0, 1, 5, 1]), "already occurs on line 3");
 }
+
+#[test]
+fn timer_columns_are_optional_and_reject_contradictions() {
+    use nexbridge_scenario::RevertTimer;
+    let read_timer = |columns: &str, values: &str| {
+        let header = "site_id,gain,offset_percent,dead_time_s,lag_s,lag_order,damping_ratio,\
+            ramp_limit_percent_per_s,reading_refresh_s,reading_noise_percent,hidden_limit_percent";
+        let rows = [0, 1, 5].map(|id| format!("{id},1,0,0,0.05,1,,inf,0,0,100{values}\n"));
+        read_bytes(format!("{header}{columns}\n{}", rows.concat()), |path| {
+            nexbridge_scenario::read_inverters(path, &read_clean_sites())
+        })
+        .map(|inverters| inverters[0].revert_timer)
+    };
+    let both = ",Revert timer,Revert delay (s)";
+    let late = RevertTimer::Late { max_delay_s: 1.5 };
+    for (columns, values, expected) in [
+        ("", "", RevertTimer::Exact),
+        (both, ",,", RevertTimer::Exact),
+        (both, ",Whole seconds,0", RevertTimer::WholeSeconds),
+        (both, ",late,1.5", late),
+        (",revert_delay_s", ",1.5", late),
+    ] {
+        assert_eq!(read_timer(columns, values).unwrap(), expected, "{values}");
+    }
+    assert_error(read_timer(both, ",late,"), "needs a revert_delay_s");
+    assert_error(read_timer(both, ",exact,1"), "applies only to");
+    assert_error(read_timer(both, ",early,"), "is not one of");
+}

@@ -113,6 +113,21 @@ fn the_outcome_does_not_depend_on_the_steps_of_advance_to() {
 }
 
 #[test]
+fn battery_outlives_its_controller_unless_it_is_killed_with_it() {
+    for (action, expected) in [
+        (FaultAction::Kill, true),
+        (FaultAction::KillWithBattery, false),
+    ] {
+        let faults = vec![build_fault(19.9, action, &[NodeId(4)], 5.0)];
+        let scenario = build_scenario(10, 35.0, faults);
+        let traces = simulate(&scenario, SimulationOptions::default()).traces;
+        let is_delivering =
+            [19, 20, 35].map(|second| traces.batteries[second * 10 + 4].power_w != 0.0);
+        assert_eq!(is_delivering, [true, expected, true], "{action}");
+    }
+}
+
+#[test]
 fn each_process_fault_removes_the_site_and_then_returns_it() {
     use FaultAction::{Kill, Partition, Pause, Rollback, Wipe};
     for action in [Kill, Pause, Partition, Wipe, Rollback] {

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub enum Misbehavior {
     /// The power drops to 0 W at once, and the inverter reports a fault.
     Trip,
+    /// On activation, the power drops to 0 W at once and the setpoint is lost. The next write applies.
+    PowerCycle,
     /// Both power limits drop to `percent` of their ratings, and the inverter does not report it.
     Derate { percent: f64 },
     /// Writes are acknowledged and have no effect, so the revert timer expires.
@@ -58,7 +60,7 @@ impl MisbehaviorState {
             Misbehavior::ZeroCharge => self.has_zero_charge = is_active,
             Misbehavior::ZeroMeter => self.has_zero_meter = is_active,
             Misbehavior::MeterReset if is_active => self.meter_origins_wh = meters_wh,
-            Misbehavior::MeterReset => {}
+            Misbehavior::MeterReset | Misbehavior::PowerCycle => {}
             Misbehavior::MeterRollover => {
                 let counts_wh = self.get_meter_counts(meters_wh);
                 self.meter_origins_wh = [0, 1].map(|index| meters_wh[index] - counts_wh[index]);

@@ -4,6 +4,7 @@ mod dynamics;
 mod misbehavior;
 mod power_meter;
 mod response;
+mod revert_timer;
 mod saved_state;
 
 pub use misbehavior::Misbehavior;
@@ -18,6 +19,7 @@ use nexbridge_battery::{ChargeOffset, REVERT_TIMEOUT, TrueCharge};
 use nexbridge_scenario::Inverter;
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, Power};
 use power_meter::PowerMeter;
+use revert_timer::TimerTick;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -34,7 +36,7 @@ pub struct BatteryParameters {
     /// Above 0 and at most 100. Charging and discharging each apply its square root.
     pub round_trip_efficiency_percent: f64,
     pub inverter: Inverter,
-    /// Determines the phase and the noise of the power register.
+    /// Determines the phase and the noise of the power register, and the phase of the revert timer.
     pub meter_seed: u64,
 }
 
@@ -73,6 +75,7 @@ pub struct BatteryModel {
     is_charge_violation_counted: bool,
     /// What [`Self::set_power`] writes.
     revert_timeout: Duration,
+    timer_tick: TimerTick,
     revert_time: Instant,
     revert_power: Power,
     next_event_time: Instant,
@@ -127,6 +130,7 @@ impl BatteryModel {
             delayed_setpoints: VecDeque::new(),
             is_charge_violation_counted: false,
             revert_timeout: REVERT_TIMEOUT,
+            timer_tick: TimerTick::new(inverter.revert_timer, meter_seed),
             revert_time: NEVER,
             revert_power: Power::ZERO,
             next_event_time: NEVER,
@@ -204,9 +208,9 @@ impl BatteryModel {
             return;
         }
         self.delay_setpoint(Some(command.power));
-        self.revert_time = command
-            .revert_timeout
-            .map_or(NEVER, |timeout| self.dynamics.time + timeout);
+        self.revert_time = command.revert_timeout.map_or(NEVER, |timeout| {
+            self.timer_tick.compute_expiry(self.dynamics.time, timeout)
+        });
         self.revert_power = command.revert_power;
         self.update_target();
     }
@@ -215,6 +219,12 @@ impl BatteryModel {
         self.advance(now);
         self.misbehaviors
             .set(misbehavior, is_active, self.get_meters_wh());
+        if misbehavior == Misbehavior::PowerCycle && is_active {
+            self.delayed_setpoints.clear();
+            self.setpoint = None;
+            self.revert_time = NEVER;
+            self.dynamics.open_circuit();
+        }
         self.update_target();
     }
 

@@ -307,7 +307,7 @@ impl Group<'_> {
             Some(time_s) => 1.05 * time_s + 10.0,
             None => f64::INFINITY,
         };
-        if self.run.scenario.inverters.is_empty() {
+        if !self.run.has_field_inverters {
             return deadline_s;
         }
         deadline_s + FIELD_INVERTER_DELAY_S

@@ -31,7 +31,7 @@ impl Ramp {
 /// Empty if the inverters are ideal.
 fn list_ramps(run: &Run, time_s: f64) -> Vec<Ramp> {
     let snapshot = run.get_snapshots(0.0, time_s).last();
-    let Some(snapshot) = snapshot.filter(|_| !run.scenario.inverters.is_empty()) else {
+    let Some(snapshot) = snapshot.filter(|_| run.has_field_inverters) else {
         return Vec::new();
     };
     let connected = run.topology.get_segment(time_s).expand_connected();

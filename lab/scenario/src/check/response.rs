@@ -54,11 +54,7 @@ impl Deviation {
 
 /// The settling time of a setpoint change for which the ramp limits need less.
 pub(super) fn get_min_settling_time_s(run: &Run) -> f64 {
-    let (settings, reference) = (&run.scenario.settings, Settings::default());
-    let has_slower_links = settings.round_trip_ms + settings.jitter_ms
-        > reference.round_trip_ms + reference.jitter_ms
-        || settings.loss_percent > reference.loss_percent;
-    if has_slower_links || !run.scenario.inverters.is_empty() {
+    if run.scenario.settings.has_slower_links(&Settings::default()) || run.has_field_inverters {
         SLOW_SETTLING_TIME_S
     } else {
         SETTLING_TIME_S

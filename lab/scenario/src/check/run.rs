@@ -53,6 +53,7 @@ pub(crate) struct Run<'a> {
     pub tolerance: Tolerance,
     /// Whether the links or the mesh are so slow that the fleet may be late or short.
     pub(super) is_degraded: bool,
+    pub(super) has_field_inverters: bool,
 }
 
 fn list_effective_sites(scenario: &Scenario) -> Vec<Site> {
@@ -126,6 +127,7 @@ impl<'a> Run<'a> {
             tolerance: Tolerance::new(scenario, &snapshots),
             effective_sites: list_effective_sites(scenario),
             is_degraded: is_degraded(scenario),
+            has_field_inverters: scenario.has_field_inverters(),
             log_outages: list_log_outages(&traces.faults, &topology),
             snapshots,
             incomplete_snapshot_times,

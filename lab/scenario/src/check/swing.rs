@@ -4,14 +4,14 @@ use super::ramp::compute_deadline_s;
 use super::run::slice_by_time;
 use super::timing::get_expected_w;
 use super::{DISPATCH_DEADLINE_S, Distribution, Figures, Rule, Run};
-use crate::{Scenario, Settings};
+use crate::{RevertTimer, Scenario, Settings};
 use nexbridge_fleet::topology::TopologyReport;
+use nexbridge_types::battery::REVERT_TIMEOUT;
 
 /// The range binds from this long after a fault event.
 const SWING_DEADLINE_S: f64 = 3.0;
-const MOBILE_ROUND_TRIP_MS: f64 = 200.0;
-const MOBILE_JITTER_MS: f64 = 100.0;
-const MOBILE_LOSS_PERCENT: f64 = 5.0;
+/// With an inexact reversion timer, it binds from this long after the timer can last expire.
+const TIMER_MARGIN_S: f64 = 0.5;
 
 /// Whether the fleet may be late or short: its links are slower than mobile ones, or its mesh fails
 /// `fleet check`. Too many links fail that check too, but slow nothing.
@@ -24,8 +24,16 @@ pub(super) fn is_degraded(scenario: &Scenario) -> bool {
 
 /// Whether the links are slower than mobile ones.
 pub(super) fn has_slow_links(settings: &Settings) -> bool {
-    settings.round_trip_ms + settings.jitter_ms > MOBILE_ROUND_TRIP_MS + MOBILE_JITTER_MS
-        || settings.loss_percent > MOBILE_LOSS_PERCENT
+    settings.has_slower_links(&Settings::default().with_mobile_links())
+}
+
+/// Returns the time after a fault event from which the range binds.
+fn compute_swing_deadline_s(scenario: &Scenario) -> f64 {
+    let timers = (scenario.inverters.iter()).map(|inverter| inverter.revert_timer);
+    let timeout_s = REVERT_TIMEOUT.as_secs_f64();
+    (timers.filter(|timer| *timer != RevertTimer::Exact))
+        .map(|timer| timeout_s + timer.get_max_delay_s() + TIMER_MARGIN_S)
+        .fold(SWING_DEADLINE_S, f64::max)
 }
 
 /// A degraded fleet is always judged. Any other is judged under a constant command with working
@@ -35,9 +43,10 @@ pub(super) fn check_swings(run: &Run) -> Rule {
     let deadlines_s: Vec<_> = (run.changes.iter())
         .map(|change| change.time_s + compute_deadline_s(run, change.time_s))
         .collect();
+    let swing_deadline_s = compute_swing_deadline_s(run.scenario);
     for sample in run.power {
         let (time_s, power_w) = (sample.time_s, sample.total_power_w);
-        if run.has_fault_event(time_s - SWING_DEADLINE_S, time_s)
+        if run.has_fault_event(time_s - swing_deadline_s, time_s)
             || run.find_lie_deadline_s(time_s).is_some()
             || !run.is_degraded && has_other_transient(run, time_s)
         {
@@ -72,7 +81,7 @@ pub(super) fn check_swings(run: &Run) -> Rule {
 fn has_other_transient(run: &Run, time_s: f64) -> bool {
     let start_s = time_s - DISPATCH_DEADLINE_S;
     let segments = run.topology.get_segments(start_s, time_s);
-    !run.scenario.inverters.is_empty()
+    run.has_field_inverters
         || !slice_by_time(&run.changes, start_s, time_s, |change| change.time_s).is_empty()
         || (segments.iter()).any(|segment| !segment.battery_faults.is_empty())
 }

@@ -35,7 +35,7 @@ impl Tolerance {
                 .max(BALANCING_FRACTION_OF_LARGEST_SITE * ratings_w.fold(0.0, f64::max)),
             balancing_times: Vec::new(),
         };
-        if !scenario.inverters.is_empty() {
+        if scenario.has_field_inverters() {
             let noise_w = NOISE_FRACTION * rating_w / (scenario.sites.len() as f64).sqrt();
             tolerance.floor_w = tolerance.floor_w.max(noise_w);
             tolerance.balancing_times = (snapshots.iter())

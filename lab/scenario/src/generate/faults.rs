@@ -1,61 +1,88 @@
-//! Fault presets.
+//! The times of the fault presets and the crashes.
 
+use super::presets::FaultGenerator;
 use super::{GenerateError, GeneratorOptions};
 use crate::fault::MAX_TOTAL_NODE_COUNT;
-use crate::{Fault, FaultAction};
+use crate::{Fault, FaultAction, SetpointRow};
 use nexbridge_types::NodeId;
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use std::ops::Range;
 
 /// With the default period and spacing, a preset starts and ends 2 to 3 s after a setpoint, so that
 /// its recovery is measured on its own.
 const FIRST_FAULT_S: f64 = 12.0;
 const CRASH_DURATION_S: f64 = 5.0;
+/// The random delay of each preset is at most this share of the period, which leaves half of the
+/// default gap between two presets.
+const MAX_DELAY_FRACTION: f64 = 1.0 / 6.0;
+/// From shortly before a setpoint until its flood and its response are over.
+const SETPOINT_OFFSET_S: Range<f64> = -0.3..0.5;
+/// From shortly before an interval's end until most sites have saved it.
+const SETTLEMENT_OFFSET_S: Range<f64> = -1.0..8.0;
 
+/// When each preset starts. Every timing samples all phases of an epoch.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::VariantNames,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantNames,
 )]
 #[strum(serialize_all = "kebab-case")]
-pub enum FaultPreset {
-    /// Kills 10% of the sites.
-    Kill,
-    /// Pauses 10% of the sites.
-    Pause,
-    /// Cuts off half of the sites and a minority of the gateways.
-    Partition,
-    /// Cuts off two thirds of the sites and a minority of the gateways.
-    TwoThirds,
-    /// Kills one gateway.
-    GatewayKill,
-    /// Wipes the disks of 2% of the sites.
-    Wipe,
-    /// Rolls back the disks of 2% of the sites.
-    Rollback,
-    /// 20% loss on the links of 10% of the sites.
-    Loss,
-    /// Offsets the wall clocks of 10% of the sites and of one gateway by up to 10 minutes.
-    ClockSkew,
-    /// Each battery fault on 1% of the sites.
-    Battery,
-    /// Two of the presets above, drawn at random, which overlap.
-    Mixed,
+pub enum FaultTiming {
+    /// In the first second of its period.
+    #[default]
+    Fixed,
+    /// The periods have a random phase, and each preset has a random delay.
+    Random,
+    /// Around the next setpoint.
+    Setpoint,
+    /// Around the next end of a settlement interval.
+    Settlement,
 }
 
-/// Rounds to 10 ms, so that the written file holds the same value and no time has the 3 decimals
-/// that resemble a thousands separator.
-fn round_time(time_s: f64) -> f64 {
-    (time_s * 1e2).round() / 1e2
+/// Returns the start of the preset whose period begins at `time_s`.
+fn draw_start_s(
+    options: &GeneratorOptions,
+    setpoints: &[SetpointRow],
+    time_s: f64,
+    rng: &mut impl Rng,
+) -> f64 {
+    match options.fault_timing {
+        FaultTiming::Fixed => time_s + rng.random::<f64>(),
+        FaultTiming::Random => {
+            time_s + rng.random::<f64>() * MAX_DELAY_FRACTION * options.fault_period_s
+        }
+        FaultTiming::Setpoint => {
+            let next = setpoints.get(setpoints.partition_point(|row| row.time_s < time_s));
+            next.map_or(time_s, |row| row.time_s) + rng.random_range(SETPOINT_OFFSET_S)
+        }
+        FaultTiming::Settlement => {
+            let interval_s = f64::from(options.settings.settlement_interval_s);
+            (time_s / interval_s).ceil() * interval_s + rng.random_range(SETTLEMENT_OFFSET_S)
+        }
+    }
 }
 
 pub(super) fn generate_faults(
     options: &GeneratorOptions,
     ids: &[NodeId],
+    setpoints: &[SetpointRow],
     rng: &mut impl Rng,
 ) -> Result<Vec<Fault>, GenerateError> {
     let list_times = |period_s: f64| {
         let times = (0..).map(move |index| FIRST_FAULT_S + f64::from(index) * period_s);
         times.take_while(|time_s| *time_s < options.settings.duration_s)
     };
+    let phase_s = match options.fault_timing {
+        FaultTiming::Random => rng.random::<f64>() * options.fault_period_s,
+        _ => 0.0,
+    };
+    let duration_s = (options.fault_duration_s).unwrap_or(options.fault_period_s * 2.0 / 3.0);
     let mut generator = FaultGenerator {
         ids,
         gateway_count: options.settings.gateway_count,
@@ -66,9 +93,8 @@ pub(super) fn generate_faults(
     for (time_s, preset) in
         list_times(options.fault_period_s).zip(options.fault_presets.iter().cycle())
     {
-        // The random phase samples every position within an epoch.
-        let time_s = time_s + generator.rng.random::<f64>();
-        generator.add_preset(*preset, time_s, options.fault_period_s * 2.0 / 3.0);
+        let start_s = draw_start_s(options, setpoints, time_s + phase_s, generator.rng);
+        generator.add_preset(*preset, start_s, duration_s);
         if generator.node_count > MAX_TOTAL_NODE_COUNT {
             let message = format!(
                 "the faults exceed the limit of {MAX_TOTAL_NODE_COUNT} listed nodes; increase the fault period"
@@ -84,105 +110,4 @@ pub(super) fn generate_faults(
     faults.retain(|fault| fault.time_s < options.settings.duration_s);
     faults.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
     Ok(faults)
-}
-
-struct FaultGenerator<'a, R> {
-    ids: &'a [NodeId],
-    gateway_count: u8,
-    rng: &'a mut R,
-    faults: Vec<Fault>,
-    node_count: usize,
-}
-
-impl<R: Rng> FaultGenerator<'_, R> {
-    /// Adds a fault on `site_fraction` of the sites, and on at least one.
-    fn add_fault(
-        &mut self,
-        action: FaultAction,
-        site_fraction: f64,
-        time_s: f64,
-        duration_s: f64,
-    ) -> &mut Fault {
-        let site_count = ((site_fraction * self.ids.len() as f64).round() as usize).max(1);
-        let mut nodes: Vec<_> = self
-            .ids
-            .choose_multiple(self.rng, site_count)
-            .copied()
-            .collect();
-        nodes.sort_unstable();
-        self.node_count += nodes.len();
-        self.faults.push_mut(Fault {
-            time_s: round_time(time_s),
-            action,
-            nodes,
-            duration_s: Some(round_time(duration_s)),
-            value: None,
-        })
-    }
-
-    fn add_preset(&mut self, preset: FaultPreset, time_s: f64, duration_s: f64) {
-        use FaultAction::*;
-        let gateway = NodeId::from_gateway_index(self.rng.random_range(0..self.gateway_count));
-        let minority = (self.gateway_count > 2).then_some(gateway);
-        let skew_s = f64::from(self.rng.random_range(-600..=600));
-        match preset {
-            FaultPreset::Kill => _ = self.add_fault(Kill, 0.1, time_s, duration_s),
-            FaultPreset::Pause => _ = self.add_fault(Pause, 0.1, time_s, duration_s),
-            FaultPreset::Partition => self
-                .add_fault(Partition, 0.5, time_s, duration_s)
-                .nodes
-                .extend(minority),
-            FaultPreset::TwoThirds => self
-                .add_fault(Partition, 2.0 / 3.0, time_s, duration_s)
-                .nodes
-                .extend(minority),
-            FaultPreset::GatewayKill => {
-                self.add_fault(Kill, 0.0, time_s, duration_s).nodes = vec![gateway]
-            }
-            FaultPreset::Wipe => _ = self.add_fault(Wipe, 0.02, time_s, duration_s),
-            FaultPreset::Rollback => _ = self.add_fault(Rollback, 0.02, time_s, duration_s),
-            FaultPreset::Loss => self.add_fault(Loss, 0.1, time_s, duration_s).value = Some(20.0),
-            FaultPreset::ClockSkew => {
-                let fault = self.add_fault(ClockSkew, 0.1, time_s, duration_s);
-                fault.nodes.push(gateway);
-                fault.value = Some(skew_s);
-            }
-            FaultPreset::Battery => {
-                for action in [
-                    BatteryTrip,
-                    BatteryIgnore,
-                    BatterySilent,
-                    ChargeZero,
-                    MeterZero,
-                    MeterReset,
-                    MeterRollover,
-                ] {
-                    self.add_fault(action, 0.01, time_s, duration_s);
-                }
-                self.add_fault(BatteryDerate, 0.01, time_s, duration_s)
-                    .value = Some(5.0);
-                self.add_fault(ChargeSteps, 0.01, time_s, duration_s).value = Some(1.0);
-            }
-            FaultPreset::Mixed => {
-                use FaultPreset::*;
-                let presets = [
-                    Kill,
-                    Pause,
-                    Partition,
-                    GatewayKill,
-                    Wipe,
-                    Rollback,
-                    Loss,
-                    ClockSkew,
-                ];
-                for (index, preset) in presets.choose_multiple(self.rng, 2).enumerate() {
-                    self.add_preset(
-                        *preset,
-                        time_s + index as f64 * duration_s / 3.0,
-                        duration_s,
-                    );
-                }
-            }
-        }
-    }
 }

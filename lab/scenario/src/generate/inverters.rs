@@ -1,6 +1,6 @@
 //! Populations of field inverters. Their parameters are assumed, not measured on hardware.
 
-use crate::{Inverter, InverterClass};
+use crate::{Inverter, InverterClass, RevertTimer};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::ops::RangeInclusive;
@@ -13,6 +13,7 @@ const CLASS_WEIGHTS: [(InverterClass, u32); 4] = [
 ];
 const SECOND_ORDER_PROBABILITY: f64 = 0.25;
 const HIDDEN_LIMIT_PROBABILITY: f64 = 0.03;
+const MIN_TIMER_DELAY_S: f64 = 0.5;
 
 /// In a population of one class, all sites have the same parameters, except for hidden limits.
 #[derive(
@@ -37,6 +38,51 @@ pub enum InverterPopulation {
     Standard,
     RampLimited,
     Slow,
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantNames,
+)]
+#[strum(serialize_all = "kebab-case")]
+pub enum TimerPopulation {
+    #[default]
+    Exact,
+    WholeSeconds,
+    /// Each site's timer has its own longest delay, from 0.5 to 2 s.
+    Late,
+    /// One of the last two per site.
+    Mixed,
+}
+
+/// Draws each site's reversion timer. An empty list of `inverters` is filled with ideal ones if needed.
+pub fn assign_timers(
+    population: TimerPopulation,
+    inverters: &mut Vec<Inverter>,
+    site_count: usize,
+    rng: &mut impl Rng,
+) {
+    if population != TimerPopulation::Exact {
+        inverters.resize(site_count, Inverter::IDEAL);
+    }
+    for inverter in inverters {
+        let delay_s = rng.random_range(MIN_TIMER_DELAY_S..=RevertTimer::MAX_CONFORMING_DELAY_S);
+        inverter.revert_timer = match population {
+            TimerPopulation::Exact => RevertTimer::Exact,
+            TimerPopulation::WholeSeconds => RevertTimer::WholeSeconds,
+            TimerPopulation::Mixed if rng.random() => RevertTimer::WholeSeconds,
+            TimerPopulation::Late | TimerPopulation::Mixed => RevertTimer::Late {
+                max_delay_s: (delay_s * 1e2).round() / 1e2,
+            },
+        };
+    }
 }
 
 /// Returns one inverter per site, or none for ideal ones.
@@ -88,6 +134,6 @@ fn generate_inverter(class: InverterClass, rng: &mut impl Rng) -> Inverter {
         ramp_limit_percent_per_s: if has_ramp_limit { 10.0 } else { f64::INFINITY },
         reading_refresh_s: draw_value(reading_refresh_s),
         reading_noise_percent: 0.2,
-        hidden_limit_percent: 100.0,
+        ..Inverter::IDEAL
     }
 }

@@ -2,9 +2,11 @@
 
 mod faults;
 mod inverters;
+mod presets;
 
-pub use faults::FaultPreset;
-pub use inverters::{InverterPopulation, generate_inverters};
+pub use faults::FaultTiming;
+pub use inverters::{InverterPopulation, TimerPopulation, assign_timers, generate_inverters};
+pub use presets::FaultPreset;
 
 use crate::check::BAND_POINTS;
 use crate::{FileError, MAX_SITE_COUNT, Scenario, SetpointRow, Settings, Site, read_links};
@@ -25,6 +27,10 @@ use std::path::{Path, PathBuf};
 const PEAK_W_PER_SITE: f64 = 45_000.0;
 /// By default, every battery starts at most this long from the band at its power limit.
 const DEFAULT_IMBALANCE_S: f64 = 36.0;
+/// The Pareto distribution of uneven capacities. Its mean is near the reference one, and the largest
+/// of 1,000 sites has about a tenth of the fleet's capacity.
+const UNEVEN_CAPACITY_KWH: RangeInclusive<f64> = 350.0..=400_000.0;
+const UNEVEN_TAIL_INDEX: f64 = 1.1;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub enum SetpointPattern {
@@ -54,13 +60,19 @@ pub struct GeneratorOptions {
     /// Rows `capacity_kwh,max_charge_kw,max_discharge_kw` to draw from. By default, batteries have
     /// 0.5 to 4 MWh and 0.25C to 1C.
     pub batteries_path: Option<PathBuf>,
+    /// Without `batteries_path`, draws capacities of 0.35 to 400 MWh with a heavy tail.
+    pub has_uneven_sites: bool,
     pub inverters: InverterPopulation,
+    pub timers: TimerPopulation,
     pub mesh: MeshKind,
     /// Replaces `mesh` and `site_count`: the fleet consists of the sites that the file names.
     pub links_path: Option<PathBuf>,
-    /// The presets occur in turn until the end of the run, each for two thirds of `fault_period_s`.
+    /// The presets occur in turn until the end of the run.
     pub fault_presets: Vec<FaultPreset>,
     pub fault_period_s: f64,
+    /// By default two thirds of `fault_period_s`.
+    pub fault_duration_s: Option<f64>,
+    pub fault_timing: FaultTiming,
     /// One random site is killed with this period, and restarts 5 s later.
     pub crash_period_s: Option<f64>,
 }
@@ -79,11 +91,15 @@ impl Default for GeneratorOptions {
             peak_mw: None,
             initial_soc_percent: None,
             batteries_path: None,
+            has_uneven_sites: false,
             inverters: InverterPopulation::default(),
+            timers: TimerPopulation::default(),
             mesh: MeshKind::default(),
             links_path: None,
             fault_presets: Vec::new(),
             fault_period_s: 30.0,
+            fault_duration_s: None,
+            fault_timing: FaultTiming::default(),
             crash_period_s: None,
         }
     }
@@ -136,6 +152,12 @@ impl GeneratorOptions {
                 MAX_TIME_S,
             ),
             (
+                "the fault duration",
+                self.fault_duration_s.unwrap_or(self.fault_period_s),
+                0.01,
+                self.fault_period_s,
+            ),
+            (
                 "the crash period",
                 self.crash_period_s.unwrap_or(MAX_TIME_S),
                 min_period_s,
@@ -179,13 +201,22 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Generat
             (ids, links)
         }
     };
+    let mut inverters =
+        generate_inverters(options.inverters, ids.len(), &mut options.create_rng(4));
+    assign_timers(
+        options.timers,
+        &mut inverters,
+        ids.len(),
+        &mut options.create_rng(5),
+    );
+    let setpoints = generate_setpoints(options, ids.len(), &mut options.create_rng(2))?;
     Ok(Scenario {
         prices: Vec::new(),
         sites: generate_sites(options, &ids, &mut options.create_rng(1))?,
-        inverters: generate_inverters(options.inverters, ids.len(), &mut options.create_rng(4)),
+        inverters,
         links,
-        setpoints: generate_setpoints(options, ids.len(), &mut options.create_rng(2))?,
-        faults: faults::generate_faults(options, &ids, &mut options.create_rng(3))?,
+        faults: faults::generate_faults(options, &ids, &setpoints, &mut options.create_rng(3))?,
+        setpoints,
         settings: options.settings.clone(),
     })
 }
@@ -199,8 +230,13 @@ fn read_nameplates(path: &Path) -> Result<Vec<Nameplate>, FileError> {
     Ok(nameplates)
 }
 
-fn generate_nameplate(rng: &mut impl Rng) -> Nameplate {
-    let capacity_kwh: i64 = rng.random_range(500..=4000);
+fn generate_nameplate(is_uneven: bool, rng: &mut impl Rng) -> Nameplate {
+    let capacity_kwh: i64 = if is_uneven {
+        let factor = rng.random::<f64>().powf(-1.0 / UNEVEN_TAIL_INDEX);
+        (UNEVEN_CAPACITY_KWH.start() * factor).min(*UNEVEN_CAPACITY_KWH.end()) as i64
+    } else {
+        rng.random_range(500..=4000)
+    };
     let limit = Power(rng.random_range((capacity_kwh + 3) / 4..=capacity_kwh) * 1000);
     Nameplate {
         capacity: Energy(capacity_kwh * 1000),
@@ -225,7 +261,7 @@ fn generate_sites(
         nameplate: nameplates
             .choose(rng)
             .copied()
-            .unwrap_or_else(|| generate_nameplate(rng)),
+            .unwrap_or_else(|| generate_nameplate(options.has_uneven_sites, rng)),
         initial_soc_percent: 50.0,
         round_trip_efficiency_percent: f64::from(rng.random_range(860..=940)) / 10.0,
     });

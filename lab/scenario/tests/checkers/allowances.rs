@@ -1,10 +1,11 @@
 //! What P1 and P2 allow on slow links, with field inverters and under large commands, and no more.
 
 use crate::dispatch::{build_balanced_fleet, change_power};
-use crate::ideal_fleet::{IdealFleet, SITE_COUNT, build_fault};
+use crate::ideal_fleet::{FIELD_INVERTER, IdealFleet, SITE_COUNT, build_fault};
 use crate::{assert_detected, assert_verdict};
 use nexbridge_scenario::traces::OffsetRow;
-use nexbridge_scenario::{FaultAction, Inverter, Verdict, check_promises};
+use nexbridge_scenario::{FaultAction, Inverter, RevertTimer, Verdict, check_promises};
+use nexbridge_types::battery::REVERT_TIMEOUT;
 
 #[test]
 fn slow_links_excuse_a_shortfall_but_no_swing() {
@@ -51,6 +52,24 @@ fn swing_fails_from_three_seconds_after_a_fault_on_fast_links() {
 }
 
 #[test]
+fn late_timer_excuses_a_swing_until_half_a_second_after_it_can_last_expire() {
+    let kill = build_fault(FaultAction::Kill, 0..3, 20.0, 100.0);
+    let mut fleet = build_balanced_fleet(&[(0.0, 500)], &[kill]);
+    fleet.scenario.inverters = vec![Inverter::IDEAL; SITE_COUNT];
+    fleet.scenario.inverters[0].revert_timer = RevertTimer::Late { max_delay_s: 2.0 };
+    let deadline_s = 20.0 + REVERT_TIMEOUT.as_secs_f64() + 2.5;
+    for (end_s, expected) in [
+        (deadline_s, Verdict::Pass),
+        (deadline_s + 0.02, Verdict::Fail),
+    ] {
+        let mut traces = fleet.simulate();
+        change_power(&mut traces, 22.0..end_s, |_| 600e3);
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "no_swing", expected);
+    }
+}
+
+#[test]
 fn overshoot_is_a_share_of_the_command() {
     let fleet = build_balanced_fleet(&[(0.0, 500), (20.0, -500)], &[]);
     let mut traces = fleet.simulate();
@@ -81,7 +100,7 @@ fn ramp_limits_extend_the_deadline_to_their_time_plus_three_seconds() {
 #[test]
 fn slow_inverter_extends_no_deadline_if_the_others_can_cover_for_it() {
     let mut fleet = build_balanced_fleet(&[(0.0, 0), (10.0, 600)], &[]);
-    fleet.scenario.inverters = vec![Inverter::IDEAL; SITE_COUNT];
+    fleet.scenario.inverters = vec![FIELD_INVERTER; SITE_COUNT];
     fleet.scenario.inverters[0].ramp_limit_percent_per_s = 0.1;
     assert_detected(&fleet, "power_tolerance", |traces| {
         change_power(traces, 10.0..20.1, |_| 0.0)
@@ -95,7 +114,7 @@ fn field_inverters_get_the_wider_floor_only_while_they_balance() {
         (build_balanced_fleet(&[], &[]), Verdict::Fail),
     ] {
         fleet.set_commands(&[(0.0, 0)]);
-        fleet.scenario.inverters = vec![Inverter::IDEAL; SITE_COUNT];
+        fleet.scenario.inverters = vec![FIELD_INVERTER; SITE_COUNT];
         let ratings = (fleet.scenario.sites.iter()).map(|site| site.nameplate.max_discharge);
         let error_w = 0.049 * ratings.max().unwrap().0 as f64;
         let mut traces = fleet.simulate();

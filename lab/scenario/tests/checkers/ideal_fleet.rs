@@ -3,13 +3,18 @@
 use crate::ideal_ledgers::settle_interval;
 use nexbridge_scenario::traces::{BatteryRow, PowerRow, StatusRow};
 use nexbridge_scenario::{
-    Fault, FaultAction, GeneratorOptions, Report, Scenario, SetpointRow, Traces, check_promises,
-    generate_scenario,
+    Fault, FaultAction, GeneratorOptions, Inverter, Report, Scenario, SetpointRow, Traces,
+    check_promises, generate_scenario,
 };
 use nexbridge_types::{NodeId, Power};
 use std::ops::Range;
 
 pub const SITE_COUNT: usize = 12;
+/// Makes the checkers treat the fleet as one of field inverters. The fleet's traces do not change.
+pub const FIELD_INVERTER: Inverter = Inverter {
+    reading_noise_percent: 0.2,
+    ..Inverter::IDEAL
+};
 const FLOOD_DELAY_S: f64 = 0.15;
 const INVERTER_LAG_S: f64 = 0.05;
 const REVERT_S: f64 = 2.0;

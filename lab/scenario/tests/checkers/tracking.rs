@@ -1,7 +1,7 @@
 //! The response time over all setpoints, the time outside and the worst error, on constructed power traces.
 
 use crate::dispatch::{build_balanced_fleet, change_power};
-use crate::ideal_fleet::{IdealFleet, SITE_COUNT, build_fault};
+use crate::ideal_fleet::{FIELD_INVERTER, IdealFleet, SITE_COUNT, build_fault};
 use nexbridge_scenario::check::TrackingFigures;
 use nexbridge_scenario::{Fault, FaultAction, Inverter, check_promises};
 use nexbridge_types::NodeId;
@@ -116,7 +116,7 @@ fn settling_time_is_longer_with_field_inverters_mobile_links_and_ramp_limits() {
         (|_| {}, 0.3),
         (|fleet| fleet.scenario.settings.round_trip_ms = 200.0, 0.7),
         (
-            |fleet| fleet.scenario.inverters = vec![Inverter::IDEAL; SITE_COUNT],
+            |fleet| fleet.scenario.inverters = vec![FIELD_INVERTER; SITE_COUNT],
             0.7,
         ),
         (
