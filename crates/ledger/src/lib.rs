@@ -7,7 +7,7 @@
 //! | `service`, `saved_trace` | Runs the settlement state machine in a site's process |
 //! | `bill`, `export`, `verify` | An owner's and an auditor's view |
 //! | `member_statement`, `supplement`, `close` | A member's signed month, and the treasurer's netting of them |
-//! | `v1`, `migration` | Reads what release 0.1.0 stored |
+//! | `v1` | Reads what release 0.1.0 stored |
 
 mod backup;
 pub mod bill;
@@ -18,7 +18,6 @@ pub mod export;
 mod findings;
 mod keys;
 pub mod member_statement;
-pub mod migration;
 mod money;
 mod receipts;
 pub mod rows;

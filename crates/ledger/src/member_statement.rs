@@ -2,11 +2,10 @@
 
 use crate::database::LedgerReader;
 use crate::error::LedgerError;
-use crate::migration::{MigrationState, find_migration_problem};
 use crate::receipts::OpenedEntry;
 use crate::selection::{Selection, SelectionError};
 use crate::supplement::{Supplement, UnfiledDetail};
-use crate::v1::{self, MonthlyStatement};
+use crate::v1::{self, MigrationState, MonthlyStatement, find_migration_problem};
 use nexbridge_settlement::{
     Acknowledgement, Amount, Certified, FleetId, Header, Interval, Opening, Period,
 };

@@ -2,9 +2,8 @@
 
 use crate::database::{LedgerReader, Tail};
 use crate::error::LedgerError;
-use crate::migration::MigrationState;
 use crate::receipts::OpenedEntry;
-use crate::v1::{LinkEnd, MonthlyStatement};
+use crate::v1::{LinkEnd, MigrationState, MonthlyStatement};
 use nexbridge_settlement::{
     Acknowledgement, Certified, ChainStart, Header, Interval, LinkRecord, Opening, Period,
     Registers, merge_weight_ranges,

@@ -6,7 +6,7 @@ use clap::Args;
 use nexbridge_fleet::update::read_stored_updates;
 use nexbridge_fleet::{read_current_manifest, read_node_manifest};
 use nexbridge_ledger::export::{ExportedRecords, Format, read_records};
-use nexbridge_ledger::migration::find_migration_problem;
+use nexbridge_ledger::v1::find_migration_problem;
 use nexbridge_ledger::verify::Audit;
 use nexbridge_ledger::{ErrorKind, Findings, FleetKeys, LedgerError, LedgerReader, Selection, v1};
 use nexbridge_node::read_wall_clock;

@@ -3,10 +3,9 @@
 use super::CloseOptions;
 use super::files::read_statement_file;
 use crate::keys::FleetKeys;
-use crate::migration::MigrationState;
 use crate::selection::Selection;
 use crate::supplement::{LedgerEnd, MigrationStatement, Supplement, UnfiledSpan};
-use crate::v1::{LinkEnd, MonthlyStatement};
+use crate::v1::{LinkEnd, MigrationState, MonthlyStatement};
 use nexbridge_settlement::{
     AcknowledgedReceipt, Acknowledgement, Amount, Certified, ChainStart, Commitment, Header,
     Interval, LinkRecord, Opening, Period, Sequence,

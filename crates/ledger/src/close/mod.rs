@@ -27,9 +27,9 @@ pub use lines::{CloseOptions, Closing, Line, Status};
 pub use previous::{PreviousAmount, PreviousError, read_previous_amounts};
 pub use scope::Scope;
 
-use crate::migration::MigrationState;
 use crate::money::Cents;
 use crate::selection::Selection;
+use crate::v1::MigrationState;
 use account::{Account, MigratedPart, PeriodTerms, count_intervals};
 use coverage::check_coverage;
 use defect::Defect;

@@ -3,9 +3,8 @@
 
 use super::Evidence;
 use super::defect::Defect;
-use crate::migration::MigrationState;
 use crate::money::PICOS_PER_NANO;
-use crate::v1::{LinkEnd, MonthlyStatement};
+use crate::v1::{LinkEnd, MigrationState, MonthlyStatement};
 use nexbridge_fleet::build::FIRST_REVISION;
 use nexbridge_settlement::{Amount, Interval};
 use nexbridge_types::manifest::RevisionKind;

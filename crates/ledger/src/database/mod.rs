@@ -11,6 +11,7 @@ pub(crate) use writer::mark_restored;
 
 use crate::error::ErrorKind;
 use crate::v1;
+use nexbridge_migration::ledger::Summary;
 use nexbridge_settlement::store::ReplicaKey;
 use nexbridge_settlement::{Entry, FleetId, Reading, Sample, Schedule, decode, encode, version_2};
 use nexbridge_types::keys::SignerKey;
@@ -76,7 +77,7 @@ pub struct Owner {
 #[derive(Default)]
 struct Contents {
     owner: Option<Owner>,
-    v1_summary: Option<v1::Summary>,
+    v1_summary: Option<Summary>,
     version: i32,
     is_restored: bool,
 }
@@ -120,7 +121,7 @@ impl Contents {
         let v1_identity = self.v1_summary.as_ref().map(|summary| Identity {
             fleet_id: summary.fleet_id,
             site: NodeId(summary.site),
-            schedule: summary.get_schedule(),
+            schedule: v1::get_schedule(summary),
         });
         self.owner.map(|owner| owner.identity).or(v1_identity)
     }

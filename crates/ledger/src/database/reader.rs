@@ -4,6 +4,7 @@ use super::{Contents, Identity, LEDGER_FILE_NAME, Tail, decode_value, query_valu
 use crate::error::{ErrorKind, LedgerError};
 use crate::receipts::{OpenedEntry, get_billed_interval};
 use crate::v1;
+use nexbridge_migration::ledger::Summary;
 use nexbridge_settlement::{Entry, Interval, MAX_RECEIPT_INTERVAL_COUNT, StatementKey};
 use nexbridge_types::keys::SignerKey;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
@@ -113,7 +114,7 @@ impl LedgerReader {
         let last_saved = self.read_tail()?.last_saved;
         let interval = last_saved.and_then(|entry| entry.receipt.value.get_last_interval());
         let v1_summary = self.contents.v1_summary.as_ref();
-        Ok(interval.or(v1_summary.and_then(v1::Summary::get_saved_interval)))
+        Ok(interval.or(v1_summary.and_then(Summary::get_saved_interval)))
     }
 
     /// The intervals from the oldest statement of either version to the newest.

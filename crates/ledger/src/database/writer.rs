@@ -7,6 +7,7 @@ use super::{
 };
 use crate::error::ErrorKind;
 use crate::receipts::get_billed_interval;
+use crate::v1::build_migration;
 use crate::v1::recovery::{Event, Message, Recovery, has_started_empty};
 use nexbridge_settlement::store::{Gap, MAX_GAP_COUNT, StoreRequest, StoreResponse, StoredState};
 use nexbridge_settlement::{Entry, Price, encode};
@@ -72,7 +73,7 @@ impl LedgerWriter {
         // An emptied site may have billed the energy since a recovered summary long ago.
         if !has_started_empty(&connection)? {
             state.migration =
-                (contents.v1_summary).and_then(|summary| summary.build_migration(tariff));
+                (contents.v1_summary).and_then(|summary| build_migration(&summary, tariff));
         }
         if contents.owner.is_some() {
             let tail = Tail::read(&connection)?;

@@ -1,10 +1,10 @@
 //! The export rows of a version 1 ledger.
 
-use super::LedgerView;
-use super::format::{FlowRecord, SignedRecord, Statement};
+use super::view::{LedgerView, get_schedule};
 use crate::money::PICOS_PER_NANO;
 use crate::rows::{IntervalRow, SavedAmounts};
 use crate::selection::format_start_time;
+use nexbridge_migration::ledger::{FlowRecord, SignedRecord, Statement};
 use nexbridge_settlement::{Amount, Interval};
 use nexbridge_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -83,7 +83,7 @@ impl LedgerView {
             rows.push(IntervalRow {
                 site_id: NodeId(site),
                 interval,
-                start_time: format_start_time(self.summary.get_schedule(), interval),
+                start_time: format_start_time(get_schedule(&self.summary), interval),
                 metered_mwh: metered_wh * Amount::MWH_PER_WH,
                 fair_share_mwh: fair_share_wh * Amount::MWH_PER_WH,
                 saved_mwh: view.sum_saved_wh(site) * Amount::MWH_PER_WH,

@@ -4,15 +4,15 @@
 //! saved records leave of its position is pending or carried, and the migration takes that over.
 
 pub mod export;
-mod format;
+mod migration_state;
 mod monthly_statement;
 pub(crate) mod recovery;
 pub mod report;
 pub mod verify;
 mod view;
 
+pub use migration_state::{MigrationState, find_migration_problem};
 pub use monthly_statement::{LinkEnd, LinkNet, MonthlyStatement};
 pub use view::LedgerView;
 
-pub(crate) use format::Summary;
-pub(crate) use view::read_summary;
+pub(crate) use view::{build_migration, get_schedule, read_summary};

@@ -1,9 +1,9 @@
 //! A member's signed month of version 1 records.
 
 use super::LedgerView;
-use super::format::Chain;
 use crate::money::{Cents, PICOS_PER_NANO};
 use crate::selection::Selection;
+use nexbridge_migration::ledger::Chain;
 use nexbridge_settlement::Interval;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;

@@ -1,6 +1,6 @@
 //! An owner's statement of the intervals that release 0.1.0 settled.
 
-use super::LedgerView;
+use super::view::{LedgerView, get_schedule};
 use crate::money::{Cents, PICOS_PER_NANO, format_kwh};
 use crate::selection::{Selection, format_start_time};
 use nexbridge_settlement::Amount;
@@ -94,7 +94,7 @@ impl fmt::Display for Explanation<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let summary = &self.0.summary;
         for (interval, entries, carried_wh) in self.0.iterate_balances() {
-            let start = format_start_time(summary.get_schedule(), interval);
+            let start = format_start_time(get_schedule(summary), interval);
             writeln!(formatter, "Interval {interval}, from {start}")?;
             if let Some(statement) = &entries.statement {
                 writeln!(

@@ -1,7 +1,9 @@
 //! The statements, records and balances of a range of intervals.
 
-use super::format::{Chain, FlowRecord, SavedRecord, SignedRecord, Statement, Summary};
 use crate::error::ErrorKind;
+use nexbridge_migration::ledger::{
+    Chain, FlowRecord, SavedRecord, SignedRecord, Statement, Summary,
+};
 use nexbridge_settlement::{
     Amount, Interval, Price, Registers, Sample, Schedule, store::Migration,
 };
@@ -26,44 +28,42 @@ pub(crate) fn read_summary(connection: &Connection) -> Result<Option<Summary>, E
     }
 }
 
-impl Summary {
-    pub(crate) fn get_schedule(&self) -> Schedule {
-        Schedule {
-            origin: FleetTime(self.origin_ms),
-            interval_ms: self.interval_ms,
-        }
+pub(crate) fn get_schedule(summary: &Summary) -> Schedule {
+    Schedule {
+        origin: FleetTime(summary.origin_ms),
+        interval_ms: summary.interval_ms,
     }
+}
 
-    /// Returns `None` if the site has never read its meter, and so has nothing to hand over.
-    /// `manifest_tariff` applies only if the site has no record that shows the old tariff.
-    pub(crate) fn build_migration(&self, manifest_tariff: Price) -> Option<Migration> {
-        let segment = self.checkpoint.as_ref().map(|stored| &stored.segment);
-        let segment = segment.filter(|segment| segment.has_samples)?;
-        let [_, sample] = &segment.samples;
-        // A statement was written some seconds after its interval's end, with the registers of then.
-        let unstated_wh = segment.totals.metered_wh - self.totals.metered_wh;
-        let energy_mwh = (self.get_unsaved_wh() + unstated_wh) * Amount::MWH_PER_WH;
-        let record = (self.chains.values())
-            .find_map(|chain| chain.saved_record.or(chain.get_pending_record()));
-        let tariff = record.map_or(manifest_tariff, |record| {
-            Price(record.tariff_micros_per_kwh)
-        });
-        let [discharged_wh, charged_wh] = sample.registers_wh;
-        Some(Migration {
-            last_sample: Sample {
-                time: FleetTime(sample.time_ms),
-                registers: Registers {
-                    discharged_wh,
-                    charged_wh,
-                },
-                ..Sample::default()
+/// Returns `None` if the site has never read its meter, and so has nothing to hand over.
+/// `manifest_tariff` applies only if the site has no record that shows the old tariff.
+pub(crate) fn build_migration(summary: &Summary, manifest_tariff: Price) -> Option<Migration> {
+    let segment = summary.checkpoint.as_ref().map(|stored| &stored.segment);
+    let segment = segment.filter(|segment| segment.has_samples)?;
+    let [_, sample] = &segment.samples;
+    // A statement was written some seconds after its interval's end, with the registers of then.
+    let unstated_wh = segment.totals.metered_wh - summary.totals.metered_wh;
+    let energy_mwh = (summary.get_unsaved_wh() + unstated_wh) * Amount::MWH_PER_WH;
+    let record = (summary.chains.values())
+        .find_map(|chain| chain.saved_record.or(chain.get_pending_record()));
+    let tariff = record.map_or(manifest_tariff, |record| {
+        Price(record.tariff_micros_per_kwh)
+    });
+    let [discharged_wh, charged_wh] = sample.registers_wh;
+    Some(Migration {
+        last_sample: Sample {
+            time: FleetTime(sample.time_ms),
+            registers: Registers {
+                discharged_wh,
+                charged_wh,
             },
-            balance: Amount {
-                energy_mwh,
-                money_picos: tariff.compute_value(energy_mwh),
-            },
-        })
-    }
+            ..Sample::default()
+        },
+        balance: Amount {
+            energy_mwh,
+            money_picos: tariff.compute_value(energy_mwh),
+        },
+    })
 }
 
 #[derive(Default)]

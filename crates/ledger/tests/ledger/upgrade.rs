@@ -14,9 +14,8 @@ use nexbridge_fleet::generate::GeneratedFleet;
 use nexbridge_fleet::{FleetDirectory, read_secret_key};
 use nexbridge_ledger::close::{CloseError, CloseOptions, Closing, Evidence, Status, close_month};
 use nexbridge_ledger::member_statement::{SignError, sign_month};
-use nexbridge_ledger::migration::find_migration_problem;
 use nexbridge_ledger::supplement::{MigrationStatement, Supplement, UnfiledDetail};
-use nexbridge_ledger::v1::MonthlyStatement;
+use nexbridge_ledger::v1::{MonthlyStatement, find_migration_problem};
 use nexbridge_ledger::{
     Cents, FleetKeys, LEDGER_FILE_NAME, LedgerReader, LedgerWriter, Owner, Selection,
     back_up_ledger, restore_ledger,

@@ -2,9 +2,8 @@
 //!
 //! A site that holds such copies offers them at the start of a session, so a fleet that never ran that release
 //! sends nothing. The owner accepts only what it has signed or sealed itself, and only appends. The opening receipt does
-//! not wait for this: [`crate::migration`] compares it with the result.
+//! not wait for this: [`super::MigrationState`] compares it with the result.
 
-mod keys;
 mod pending;
 mod tables;
 #[cfg(test)]
@@ -13,12 +12,11 @@ mod tests;
 pub(crate) use pending::mark_pending_records;
 pub(crate) use tables::{has_started_empty, read_complete_peers};
 
-use super::format::{Backup, SavedRecord, Summary};
 use super::read_summary;
 use super::view::STATEMENT_SUBJECT;
 use crate::database::{Identity, RESTORED_TABLE};
 use crate::error::ErrorKind;
-use keys::Keyring;
+use nexbridge_migration::ledger::{Backup, Keyring, SavedRecord, Summary};
 use nexbridge_settlement::{Interval, decode, encode};
 use nexbridge_types::{NodeId, NodeManifest, SecretKey, ServiceEvent};
 use rusqlite::Connection;

@@ -5,7 +5,8 @@
 
 use crate::error::ErrorKind;
 use crate::receipts::OpenedEntry;
-use crate::v1::format::{SavedRecord, SignedRecord, Summary};
+use crate::v1::view::build_migration;
+use nexbridge_migration::ledger::{SavedRecord, SignedRecord, Summary};
 use nexbridge_settlement::{Amount, Price};
 use rusqlite::Connection;
 
@@ -32,7 +33,7 @@ pub(crate) fn mark_pending_records(
     summary: &mut Summary,
     opening: &OpenedEntry,
 ) -> Result<(), ErrorKind> {
-    let migration = (summary.build_migration(Price(0)))
+    let migration = build_migration(summary, Price(0))
         .filter(|migration| migration.last_sample.time == opening.statement.last_sample.time);
     let Some(migration) = migration else {
         return Ok(());

@@ -2,7 +2,7 @@
 
 use super::Batch;
 use crate::error::ErrorKind;
-use crate::v1::format::{SavedRecord, Summary};
+use nexbridge_migration::ledger::{SavedRecord, Summary};
 use nexbridge_settlement::Interval;
 use rusqlite::{Connection, OptionalExtension, params};
 use std::collections::BTreeSet;

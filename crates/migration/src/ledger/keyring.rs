@@ -1,15 +1,14 @@
 //! The keys with which a site recognizes what it has signed or sealed under release 0.1.0.
 
-use crate::v1::format::{Backup, SignedRecord, StoredKey};
+use super::format::{Backup, SignedRecord, StoredKey};
 use borsh::BorshDeserialize;
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
-use nexbridge_settlement::Interval;
 use nexbridge_types::SecretKey;
 use nexbridge_types::keys::SignerKey;
 
 /// The current key, followed by the former ones that the neighbors have returned.
-pub(super) struct Keyring(Vec<StoredKey>);
+pub struct Keyring(Vec<StoredKey>);
 
 fn open_value<T: BorshDeserialize>(key: &StoredKey, sealed: &[u8]) -> Option<T> {
     let (nonce, ciphertext) = sealed.split_first_chunk::<24>()?;
@@ -24,7 +23,7 @@ impl Keyring {
         Self(vec![StoredKey {
             signer: secret.derive_public_keys().signing.0,
             sealing_key: std::array::from_fn(|index| sealing_key[index]),
-            end_interval: Interval::MAX,
+            end_interval: u32::MAX,
         }])
     }
 

@@ -2,6 +2,7 @@
 //!
 //! After a lost disk the gateways return the receipt, and the neighbors those records, each at their own pace.
 
+use super::view::build_migration;
 use crate::database::LedgerReader;
 use crate::error::LedgerError;
 use crate::receipts::OpenedEntry;
@@ -34,7 +35,7 @@ impl MigrationState {
             (first_entries.iter()).find_map(|opened| Some(opened.entry.headers.first()?.value));
         let tariff = first_header.unwrap_or_default().energy_price;
         let view = reader.read_v1_view(&(Interval::MAX..=Interval::MAX))?;
-        let Some(migration) = view.and_then(|view| view.get_summary().build_migration(tariff))
+        let Some(migration) = view.and_then(|view| build_migration(view.get_summary(), tariff))
         else {
             return Ok(if has_taken_over {
                 Self::Incomplete
