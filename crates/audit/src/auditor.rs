@@ -1,6 +1,7 @@
 //! A gateway's part: when to audit what, and the verdicts. Only an epoch's initiator can audit it.
 
 use crate::backoff::Backoff;
+use crate::channel::Message;
 use crate::detector::{Detector, Signs, find_total};
 use crate::gaps::Gap;
 use crate::incident::Incident;

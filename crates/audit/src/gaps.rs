@@ -3,9 +3,9 @@
 //! The gateway cannot see the difference, but the neighbors can: a crash, a pause or a partition interrupts
 //! their links. A gap therefore counts only if their testimony confirms it.
 
-use crate::inspection::Reference;
 use crate::message::SumId;
 use crate::query::{Answer, AnswerContent, Query, Testimony};
+use crate::reference::Reference;
 use nexbridge_push_sum::gather::{Awaited, Progress};
 use nexbridge_types::{Manifest, NodeId};
 use std::collections::BTreeMap;

@@ -3,6 +3,7 @@
 use crate::gaps::Gap;
 use crate::message::*;
 use crate::proof::Claim;
+use crate::reference::Reference;
 use nexbridge_dispatch::LaneUnit;
 use nexbridge_types::{Member, NodeId, SecretKey, Signed};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -76,24 +77,6 @@ fn is_well_formed(node: NodeId, evidence: &Evidence) -> bool {
             .is_sorted_by(|left, right| left.peer < right.peer)
         && evidence.children.iter().all(|child| has_link(child.peer))
         && !has_link(node)
-}
-
-/// A link that `referrer` claims to use.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Reference {
-    pub referrer: NodeId,
-    pub node: NodeId,
-}
-
-impl Reference {
-    pub fn new(referrer: NodeId, node: NodeId) -> Self {
-        Self { referrer, node }
-    }
-
-    /// The lower id is first.
-    pub fn to_link(self) -> (NodeId, NodeId) {
-        (self.referrer.min(self.node), self.referrer.max(self.node))
-    }
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]

@@ -3,9 +3,10 @@
 
 use crate::Executor;
 use crate::gaps::{Confirmation, Gap};
-use crate::inspection::{Findings, Inspection, Reference, VerifiedReport};
+use crate::inspection::{Findings, Inspection, VerifiedReport};
 use crate::message::{Report, Request, SumId, compute_newest_sum_id, compute_sum_id};
 use crate::query::{ANSWER_TIMEOUT, Answer, AnswerContent, Query, QueryId, Question};
+use crate::reference::Reference;
 use crate::trace::Trace;
 use crate::worker::ResultQueue;
 use nexbridge_protocol::EpochSums;

@@ -8,6 +8,7 @@
 
 mod auditor;
 mod backoff;
+mod channel;
 mod detector;
 mod gaps;
 mod incident;
@@ -17,6 +18,7 @@ mod judge;
 mod message;
 mod proof;
 mod query;
+mod reference;
 mod responder;
 mod service;
 mod status;

@@ -1,7 +1,5 @@
-//! The messages of `Channel::Audit`, in postcard encoding. All are sent reliably.
+//! An audit's request, and the reports that answer it.
 
-use crate::Verdict;
-use crate::query::{Answer, Query};
 use bulletproofs::RangeProof;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::ristretto::CompressedRistretto;
@@ -14,8 +12,6 @@ use nexbridge_types::{FleetParameters, Nameplate, NodeId, Signed};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Exceeds the length of a report with 64 children.
-pub const MAX_MESSAGE_LENGTH: usize = 10_000;
 /// One site in this many proves its input in a routine audit.
 const ROUTINE_SAMPLE_PERIOD: u64 = 16;
 /// Paces the reports, so that the sites near the gateway relay at most 0.4 MB/s together.
@@ -159,20 +155,4 @@ pub struct Report {
 
 impl Signable for Report {
     const DOMAIN: &'static str = "nexbridge audit report v1\0";
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum Message {
-    /// From a parent, about the sum that it has counted.
-    Request {
-        request: Signed<Request>,
-        sum_id: SumId,
-    },
-    /// Each node passes it to its parent.
-    Report(Box<Signed<Report>>),
-    Verdict(Signed<Verdict>),
-    Query(Signed<Query>),
-    Answer(Signed<Answer>),
-    /// The sender has new gateway keys, and asks for the verdicts that it may have refused.
-    VerdictRequest,
 }

@@ -1,6 +1,7 @@
 //! Every node's part in an audit: it asks its children, reports, and relays their subtrees' reports.
 
 use crate::Executor;
+use crate::channel::Message;
 use crate::message::*;
 use crate::proof::Claim;
 use crate::query::{Answer, AnswerContent, Query, Question, Testimony};

@@ -1,7 +1,8 @@
 //! Connects the parts of an audit to a node's links.
 
 use crate::auditor::{Auditor, ManifestSource, VerdictStore};
-use crate::message::{MAX_MESSAGE_LENGTH, Message, encode_value};
+use crate::channel::{MAX_MESSAGE_LENGTH, Message};
+use crate::message::encode_value;
 use crate::query::{Query, QuerySet, Question};
 use crate::responder::Responder;
 use crate::verdict::VerdictSet;

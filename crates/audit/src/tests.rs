@@ -1,12 +1,13 @@
 //! Audits of one gather among a gateway and four sites, with reports that a site has altered.
 
 use crate::gaps::{Confirmation, Gap};
-use crate::inspection::{Findings, Inspection, Reference, VerifiedReport};
+use crate::inspection::{Findings, Inspection, VerifiedReport};
 use crate::investigation::{Investigation, Step};
 use crate::judge::{ExcessHistory, GapHistory, decide_sanctions};
 use crate::message::*;
 use crate::proof::Claim;
 use crate::query::{ANSWER_TIMEOUT, Answer, AnswerContent, Query, QuerySet, Question, Testimony};
+use crate::reference::Reference;
 use crate::trace::Trace;
 use crate::verdict::VerdictSet;
 use crate::witness::Witness;

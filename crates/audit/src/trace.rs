@@ -3,7 +3,7 @@
 //! Once an epoch has settled, a child is higher than its parent on every link between honest nodes, and a
 //! node withholds its sum only while it waits. So a trace that ends has a faulty node on its last link.
 
-use crate::inspection::Reference;
+use crate::reference::Reference;
 use nexbridge_push_sum::gather::{Awaited, Progress};
 use nexbridge_types::NodeId;
 use std::collections::{BTreeMap, BTreeSet};

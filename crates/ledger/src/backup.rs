@@ -1,12 +1,12 @@
 //! Consistent copies of a ledger, and their installation in a data directory.
 
-use crate::database::{LEDGER_FILE_NAME, LedgerReader, mark_restored};
+use crate::database::{LEDGER_FILE_NAME, LedgerReader, mark_restored, rename_ledger};
 use crate::error::{ErrorKind, LedgerError};
 use nexbridge_fleet::files::get_parent_directory;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::{MetadataExt, fchown};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 /// Writes a consistent copy of the ledger at `source`, whose site may be running, to a new file.
 pub fn back_up_ledger(source: &Path, destination_file: &Path) -> Result<(), LedgerError> {
@@ -55,22 +55,4 @@ pub fn restore_ledger(source_file: &Path, data_directory: &Path) -> Result<(), L
         return Err(ErrorKind::ForeignBackup(identity.site).with_path(source_file));
     }
     copy_ledger(source, &data_directory.join(LEDGER_FILE_NAME), true)
-}
-
-/// Renames the ledger and its log to `<label>-<index>.sqlite`, with the first unused index.
-pub(crate) fn rename_ledger(directory: &Path, label: &str) -> io::Result<PathBuf> {
-    let name = (1u64..)
-        .map(|index| format!("{label}-{index}.sqlite"))
-        .find(|name| !directory.join(name).exists())
-        .expect("the range is unbounded");
-    // The log goes first, because SQLite would apply a leftover one to the next ledger.
-    for suffix in ["-wal", "-shm", ""] {
-        let [from, to] =
-            [LEDGER_FILE_NAME, &name].map(|stem| directory.join(stem.to_owned() + suffix));
-        match fs::rename(from, to) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => {}
-        }
-    }
-    Ok(directory.join(name))
 }

@@ -1,6 +1,6 @@
 //! Reads the files of `ledger sign`, and checks every signature and opening in them.
 
-use super::evidence::{Claim, Disclosure, Item, NOT_CERTIFIED, build_claim};
+use super::claim::{Claim, Disclosure, Item, NOT_CERTIFIED, build_claim};
 use crate::keys::FleetKeys;
 use crate::member_statement::{MemberStatement, PeriodStatement};
 use crate::selection::Selection;

@@ -1,6 +1,6 @@
 //! Shares out the pool and the operator's payment, and rounds each member's line to cents.
 
-use super::account::Account;
+use super::account::{Account, Part};
 use super::basis::Basis;
 use super::coverage::Coverage;
 use super::defect::Defect;
@@ -86,19 +86,6 @@ pub struct Closing {
     pub problems: Vec<String>,
     /// Names an unfinished period, and earlier ones that `--previous` omits.
     pub note: Option<String>,
-}
-
-/// The members' accounts of a period, or of a month of release 0.1.0.
-pub(super) struct Part {
-    pub period: Option<Period>,
-    /// By member, like `accounts`.
-    pub weights_kwh: Vec<u64>,
-    /// Weight times intervals, by which the operator's payment is divided.
-    pub payment_weights: Vec<u64>,
-    pub accounts: Vec<Account>,
-    pub has_ended: bool,
-    /// The interval after the last known one, or 0 in a month of release 0.1.0.
-    pub end_interval: Interval,
 }
 
 /// Returns each member's position and its part of the pool, both exact.

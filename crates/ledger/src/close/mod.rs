@@ -6,6 +6,7 @@
 
 mod account;
 mod basis;
+mod claim;
 mod coverage;
 mod defect;
 mod enrollment;
@@ -16,6 +17,7 @@ mod lines;
 mod previous;
 mod scope;
 mod settled;
+mod terms;
 mod unfiled;
 mod v1_records;
 
@@ -30,15 +32,16 @@ pub use scope::Scope;
 use crate::money::Cents;
 use crate::selection::Selection;
 use crate::v1::MigrationState;
-use account::{Account, MigratedPart, PeriodTerms, count_intervals};
+use account::{Account, Part, count_intervals};
 use coverage::check_coverage;
 use defect::Defect;
 use enrollment::{Enrollment, list_enrollments};
-use lines::{Part, build_closing};
+use lines::build_closing;
 use nexbridge_settlement::{Header, Period, Schedule};
 use nexbridge_types::manifest::RevisionKind;
 use nexbridge_types::{Manifest, NodeId};
 use std::collections::BTreeSet;
+use terms::{MigratedPart, PeriodTerms};
 use v1_records::{V1Records, find_upgrade_revision, may_have_undated_upgrade};
 
 #[derive(Debug, thiserror::Error)]

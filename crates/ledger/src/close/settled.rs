@@ -2,9 +2,8 @@
 //!
 //! The member keeps such a position, so in a forced close the pool must hold its opposite.
 
-use super::account::Account;
+use super::account::{Account, Part};
 use super::basis::Basis;
-use super::lines::Part;
 use super::previous::PreviousAmount;
 use crate::money::Cents;
 use nexbridge_settlement::Interval;

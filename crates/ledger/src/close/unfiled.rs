@@ -1,8 +1,9 @@
 //! Prices the energy that a member could not file before it was removed.
 
-use super::account::PeriodTerms;
+use super::claim::Claim;
 use super::defect::Defect;
 use super::evidence::Evidence;
+use super::terms::PeriodTerms;
 use crate::supplement::UnfiledSpan;
 use nexbridge_settlement::{Amount, Interval, Registers, Schedule};
 
@@ -16,10 +17,73 @@ pub(super) struct RemainingEnergy {
     pub certain_end: Option<Interval>,
 }
 
+impl PeriodTerms<'_> {
+    /// Whether a neighbor's file shows a receipt that follows `newest`, and that no other evidence has.
+    pub fn has_unknown_receipt(&self, evidence: &Evidence, newest: &Claim) -> bool {
+        let site = self.enrollment.site;
+        let ledger_end = evidence
+            .ledger_ends
+            .get(&site)
+            .map_or(0, |end| end.next_interval);
+        !self
+            .enrollment
+            .is_log_complete(self.manifest, self.header, evidence)
+            && evidence.has_link_record_from(site, self.get_next_interval(newest).max(ledger_end))
+    }
+
+    /// Returns the value of the member's energy from the end of `claim` to that of the period, or why it is unknown.
+    pub fn find_remaining_energy(
+        &self,
+        evidence: &Evidence,
+        claim: &Claim,
+        newest: &Claim,
+    ) -> Result<RemainingEnergy, Defect> {
+        let (enrollment, next_interval) = (self.enrollment, self.get_next_interval(claim));
+        if next_interval > self.header.interval {
+            return Ok(RemainingEnergy::default());
+        }
+        if claim.sequence < newest.sequence || self.has_unknown_receipt(evidence, newest) {
+            return Err(Defect::Outdated(next_interval));
+        }
+        if enrollment.is_retiring && claim.is_final {
+            return Ok(RemainingEnergy::default());
+        }
+        // A member files that energy itself when it returns.
+        let removal_revision = enrollment
+            .removal_revision
+            .ok_or(Defect::Behind(next_interval))?;
+        match (evidence.ledger_ends.get(&enrollment.site), claim.unfiled) {
+            (Some(end), _) if claim.header.is_none() || end.next_interval >= next_interval => {
+                // The receipt that the file lacks may be of an earlier period.
+                if evidence.get_next_interval(enrollment.site) > end.next_interval
+                    || evidence.has_link_record_from(enrollment.site, end.next_interval)
+                {
+                    return Err(Defect::Outdated(end.next_interval));
+                }
+                sum_unfiled_energy(
+                    self,
+                    evidence,
+                    &end.unfiled,
+                    next_interval,
+                    removal_revision,
+                )
+            }
+            (_, Some(amount)) if amount == Amount::ZERO || self.is_accepted => {
+                Ok(RemainingEnergy {
+                    amount,
+                    ..RemainingEnergy::default()
+                })
+            }
+            (_, Some(_)) => Err(Defect::UnverifiedPrice),
+            (_, None) => Err(Defect::Behind(next_interval)),
+        }
+    }
+}
+
 /// Returns the value of the `spans` from `first_interval` to the end of the period, without any share.
 /// The membership ends with the interval in which `removal_revision` was published, and not before the
 /// one after its last receipt. Release 0.2.0 dated no removal.
-pub(super) fn sum_unfiled_energy(
+fn sum_unfiled_energy(
     terms: &PeriodTerms,
     evidence: &Evidence,
     spans: &[UnfiledSpan],

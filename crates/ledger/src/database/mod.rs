@@ -2,10 +2,12 @@
 
 mod reader;
 mod repair;
+mod replacement;
 mod writer;
 
 pub use reader::LedgerReader;
 pub use repair::repair_ledger;
+pub(crate) use replacement::rename_ledger;
 pub use writer::LedgerWriter;
 pub(crate) use writer::mark_restored;
 

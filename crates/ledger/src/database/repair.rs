@@ -1,19 +1,17 @@
 //! Replaces a corrupt ledger with a copy of everything in it that is intact.
 
+use super::replacement::{COPY_DIRECTORY_NAME, install_repaired_ledger, rename_ledger};
 use super::writer::mark_restored;
 use super::{LEDGER_FILE_NAME, LedgerWriter, Owner, StoredValue, decode_value};
-use crate::backup::rename_ledger;
 use crate::error::ErrorKind;
 use crate::v1;
 use nexbridge_settlement::Entry;
 use nexbridge_settlement::store::{ReplicaKey, StoreRequest};
 use rusqlite::types::Value;
 use rusqlite::{Connection, params_from_iter};
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 
-/// Holds the copy, inside the data directory, until it is complete.
-const COPY_DIRECTORY_NAME: &str = "repair";
 const ENTRIES_PER_COMMIT: usize = 256;
 /// No row is shorter, which bounds the number of rows that the damaged pages of a file can hold.
 const MIN_ROW_LENGTH: u64 = 64;
@@ -43,18 +41,6 @@ pub fn repair_ledger(directory: &Path, owner: Owner) -> Result<PathBuf, ErrorKin
     let corrupt_path = rename_ledger(directory, "corrupt")?;
     install_repaired_ledger(directory)?;
     Ok(corrupt_path)
-}
-
-/// Completes a repair that has renamed the corrupt ledger, also after a crash.
-pub(super) fn install_repaired_ledger(directory: &Path) -> std::io::Result<()> {
-    let copy_directory = directory.join(COPY_DIRECTORY_NAME);
-    let [copy_path, path] = [&copy_directory, directory].map(|d| d.join(LEDGER_FILE_NAME));
-    if copy_path.try_exists()? && !path.try_exists()? {
-        fs::rename(copy_path, path)?;
-        File::open(directory)?.sync_all()?;
-        fs::remove_dir_all(copy_directory)?;
-    }
-    Ok(())
 }
 
 /// Any other error may be temporary, so it must not cost a row.

@@ -1,6 +1,6 @@
 //! The site's own connection, which executes the requests of its settlement.
 
-use super::repair::install_repaired_ledger;
+use super::replacement::install_repaired_ledger;
 use super::{
     Contents, LEDGER_FILE_NAME, Owner, RESTORED_TABLE, SCHEMA, SCHEMA_VERSION, Tail, encode_value,
     query_values,
