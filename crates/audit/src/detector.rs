@@ -122,6 +122,7 @@ pub fn find_total(epoch: &EpochSums) -> Option<(FleetTotals, &SumRecord)> {
     let totals = FleetTotals {
         lanes: std::array::from_fn(|lane| record.sum.lanes[lane]),
         unit: epoch.unit,
+        topic: nexbridge_dispatch::Topic::NONE,
     };
     Some((totals, record))
 }

@@ -142,7 +142,8 @@ impl Claim {
         let (mut children, mut masks) = (Vec::new(), Vec::new());
         for term in &record.terms {
             let peer = peers[term.link_index];
-            let own_mask = EpochSum::derive_mask(term.own_seed, term.peer_seed);
+            let own_mask =
+                EpochSum::derive_mask(term.own_seed, term.peer_seed, record.sum.lane_count);
             let mask = if self.node < peer {
                 own_mask
             } else {

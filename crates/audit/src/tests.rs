@@ -64,7 +64,7 @@ fn build_request(subject: Subject) -> Request {
 fn build_input(first_knot: i32) -> EpochSum {
     let mut lanes = [0; EPOCH_LANE_COUNT];
     (lanes[0], lanes[SITE_COUNT_LANE]) = (first_knot, 1);
-    EpochSum::from_input(lanes)
+    EpochSum::from_input(&lanes)
 }
 
 /// Returns the reports by node. All inputs but that of `SUSPECT` are valid.
@@ -87,7 +87,7 @@ fn build_reports(request: Request, suspect_input: EpochSum) -> BTreeMap<NodeId, 
             });
         let terms = Vec::from_iter(terms);
         for term in &terms {
-            sum = sum + EpochSum::derive_mask(term.own_seed, term.peer_seed);
+            sum = sum + EpochSum::derive_mask(term.own_seed, term.peer_seed, sum.lane_count);
             sum = term
                 .child_sum
                 .iter()

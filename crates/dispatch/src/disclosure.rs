@@ -57,7 +57,15 @@ mod tests {
             lanes[SITE_COUNT_LANE] = site_count;
             lanes[UNBALANCED_COUNT_LANE] = unbalanced_count;
             let unit = LaneUnit { exponent: 4 };
-            let hidden = compute_hidden_distance(level_percent, 4e6, &FleetTotals { lanes, unit });
+            let hidden = compute_hidden_distance(
+                level_percent,
+                4e6,
+                &FleetTotals {
+                    topic: crate::Topic::NONE,
+                    lanes,
+                    unit,
+                },
+            );
             assert!(
                 (hidden - expected).abs() < 1e-9,
                 "{hidden} points, expected {expected}"

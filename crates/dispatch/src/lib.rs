@@ -26,18 +26,23 @@ mod schedule;
 mod slew;
 mod sustain;
 mod timing;
+mod topic;
 mod tracker;
 
 pub use controller::{Controller, OfferRequest, StatusNoise};
 pub use device::{Device, READING_TIMEOUT};
 pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use meter::READING_AGE;
-pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE};
+pub use offer::{
+    FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE,
+    list_lane_indexes,
+};
 pub use quantity::OfferQuantity;
 pub use reservation::Reservation;
 pub use schedule::Lease;
 pub use sustain::{compute_noise_bound, compute_noise_site_count, discount_sustainable_power};
 pub use timing::LeaseTiming;
+pub use topic::Topic;
 
 /// A power of 1 W per Wh of capacity moves the charge level by one point in this time.
 const SECONDS_PER_POINT_AT_1C: f64 = 36.0;

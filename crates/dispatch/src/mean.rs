@@ -76,6 +76,7 @@ mod tests {
         lanes[IN_SERVICE_CAPACITY_LANE] = 1_000_000;
         lanes[STORED_ENERGY_LANE] = (percent * 1e4) as i32;
         FleetTotals {
+            topic: crate::Topic::NONE,
             lanes,
             unit: LaneUnit { exponent: 0 },
         }

@@ -1,49 +1,88 @@
 //! The lanes of a dispatch epoch, and the clearing of a setpoint against their sums.
 
+use crate::Topic;
 use nexbridge_types::{Energy, FleetParameters, Power, RoundReport};
 use std::cmp::Ordering;
+
+/// Defines the indexes of consecutive lanes from `first` on, and then their end. `NAME[count]` is an array of indexes.
+#[macro_export]
+macro_rules! define_lanes {
+    (first = $index:expr; $(#[$doc:meta])* end = $visibility:vis $name:ident) => {
+        $(#[$doc])* $visibility const $name: usize = $index;
+    };
+    (first = $index:expr; $(#[$doc:meta])* $visibility:vis $name:ident; $($rest:tt)*) => {
+        $(#[$doc])* $visibility const $name: usize = $index;
+        $crate::define_lanes!(first = $name + 1; $($rest)*);
+    };
+    (first = $index:expr; $(#[$doc:meta])* $visibility:vis $name:ident[$count:expr]; $($rest:tt)*) => {
+        $(#[$doc])* $visibility const $name: [usize; $count] = $crate::list_lane_indexes($index);
+        $crate::define_lanes!(first = $name[0] + $count; $($rest)*);
+    };
+}
+
+#[doc(hidden)]
+pub const fn list_lane_indexes<const N: usize>(first: usize) -> [usize; N] {
+    let (mut indexes, mut offset) = ([0; N], 0);
+    while offset < N {
+        indexes[offset] = first + offset;
+        offset += 1;
+    }
+    indexes
+}
 
 /// The first lanes hold the offer curve, from full charge power to full discharge power.
 pub(crate) const KNOT_COUNT: usize = 7;
 /// The knot that holds a site's balancing power and no share of the command.
 pub(crate) const CENTER_KNOT: usize = KNOT_COUNT / 2;
-pub(crate) const IN_SERVICE_CAPACITY_LANE: usize = KNOT_COUNT;
-pub(crate) const STORED_ENERGY_LANE: usize = KNOT_COUNT + 1;
-pub(crate) const METERED_POWER_LANE: usize = KNOT_COUNT + 2;
-pub(crate) const REACHABLE_CAPACITY_LANE: usize = KNOT_COUNT + 3;
-pub const SITE_COUNT_LANE: usize = KNOT_COUNT + 4;
-pub const UNBALANCED_COUNT_LANE: usize = KNOT_COUNT + 5;
-/// The time that the site needs at full power to reach the band with the least favorable offset.
-pub(crate) const TIME_TO_BAND_LANE: usize = KNOT_COUNT + 6;
-/// The square of the change that the site asks to make per epoch, as a share of the tolerance floor.
-pub(crate) const SLEW_DEMAND_LANE: usize = KNOT_COUNT + 7;
-/// The Wh that the two capacity lanes lose by rounding to the lane unit. They make both sums exact.
-pub(crate) const IN_SERVICE_REMAINDER_LANE: usize = KNOT_COUNT + 8;
-pub(crate) const REACHABLE_REMAINDER_LANE: usize = KNOT_COUNT + 9;
-/// The magnitude of `METERED_POWER_LANE`.
-pub(crate) const GROSS_POWER_LANE: usize = KNOT_COUNT + 10;
-/// The site's mean power in the direction of the epoch's `SustainedPeriod`, with up to 40% of noise. The
-/// `sustain` module describes this lane and the last four.
-pub(crate) const SUSTAINABLE_POWER_LANE: usize = KNOT_COUNT + 11;
-/// Counts the sites that balance toward the mean from ratio consensus.
-pub(crate) const RATIO_MEAN_COUNT_LANE: usize = KNOT_COUNT + 12;
-/// The site's rating, unless it reaches its owner's limit before the fleet reaches the end level.
-pub(crate) const FINAL_RATING_LANE: usize = KNOT_COUNT + 13;
-/// The site's rating, if it can deliver that for the whole period.
-pub(crate) const CONTINUOUS_RATING_LANE: usize = KNOT_COUNT + 14;
-/// `IN_SERVICE_CAPACITY_LANE` times the owner's reserve as a share, and times its square.
-pub(crate) const RESERVE_MOMENT_LANES: [usize; 2] = [KNOT_COUNT + 15, KNOT_COUNT + 16];
-/// Capacity in service that has no weight in the mean, and so is not in `IN_SERVICE_CAPACITY_LANE`.
-pub(crate) const UNWEIGHTED_CAPACITY_LANE: usize = KNOT_COUNT + 17;
-/// The site's capacity times its weight in the mean.
-pub(crate) const WEIGHTED_CAPACITY_LANE: usize = KNOT_COUNT + 18;
-/// Counts the unbalanced sites that a limit keeps from approaching the mean.
-pub(crate) const BLOCKED_COUNT_LANE: usize = KNOT_COUNT + 19;
-/// The square of the time by which the site's ramps may differ from the others', in `RAMP_DELAY_UNIT_S`.
-pub(crate) const RAMP_DELAY_LANE: usize = KNOT_COUNT + 20;
-/// Per site, a lane holds a power or an energy in the [`LaneUnit`], a remainder below that unit, or at most
-/// `MAX_SITE_LANE_VALUE`, so that no sum overflows.
-pub const LANE_COUNT: usize = KNOT_COUNT + 21;
+
+define_lanes! {
+    first = KNOT_COUNT;
+    pub(crate) IN_SERVICE_CAPACITY_LANE;
+    pub(crate) STORED_ENERGY_LANE;
+    pub(crate) METERED_POWER_LANE;
+    pub(crate) REACHABLE_CAPACITY_LANE;
+    pub SITE_COUNT_LANE;
+    pub UNBALANCED_COUNT_LANE;
+    /// The time that the site needs at full power to reach the band with the least favorable offset.
+    pub(crate) TIME_TO_BAND_LANE;
+    /// The square of the change that the site asks to make per epoch, as a share of the tolerance floor.
+    pub(crate) SLEW_DEMAND_LANE;
+    /// The Wh that the two capacity lanes lose by rounding to the lane unit. They make both sums exact.
+    pub(crate) IN_SERVICE_REMAINDER_LANE;
+    pub(crate) REACHABLE_REMAINDER_LANE;
+    /// The magnitude of `METERED_POWER_LANE`.
+    pub(crate) GROSS_POWER_LANE;
+    /// Counts the sites that balance toward the mean from ratio consensus.
+    pub(crate) RATIO_MEAN_COUNT_LANE;
+    /// Capacity in service that has no weight in the mean, and so is not in `IN_SERVICE_CAPACITY_LANE`.
+    pub(crate) UNWEIGHTED_CAPACITY_LANE;
+    /// The site's capacity times its weight in the mean.
+    pub(crate) WEIGHTED_CAPACITY_LANE;
+    /// Counts the unbalanced sites that a limit keeps from approaching the mean.
+    pub(crate) BLOCKED_COUNT_LANE;
+    /// The square of the time by which the site's ramps may differ from the others', in `RAMP_DELAY_UNIT_S`.
+    pub(crate) RAMP_DELAY_LANE;
+    /// The epoch's [`Topic`] gives their meaning.
+    pub(crate) TOPIC_LANES[5];
+    /// Per site, a lane holds a power or an energy in the [`LaneUnit`], a remainder below that unit, or at most
+    /// `MAX_SITE_LANE_VALUE`, so that no sum overflows.
+    end = pub LANE_COUNT
+}
+
+// The `TOPIC_LANES` of a `SustainedPeriod`, which the `sustain` module describes.
+define_lanes! {
+    first = TOPIC_LANES[0];
+    /// The site's mean power in the period's direction, with up to 40% of noise.
+    pub(crate) SUSTAINABLE_POWER_LANE;
+    /// The site's rating, unless it reaches its owner's limit before the fleet reaches the end level.
+    pub(crate) FINAL_RATING_LANE;
+    /// The site's rating, if it can deliver that for the whole period.
+    pub(crate) CONTINUOUS_RATING_LANE;
+    /// `IN_SERVICE_CAPACITY_LANE` times the owner's reserve as a share, and times its square.
+    pub(crate) RESERVE_MOMENT_LANES[2];
+    end = SUSTAINED_LANES_END
+}
+const _: () = assert!(SUSTAINED_LANES_END <= TOPIC_LANES[0] + TOPIC_LANES.len());
 
 /// The sum of this value over 500,000 sites fits a lane.
 pub(crate) const MAX_SITE_LANE_VALUE: f64 = 4_096.0;
@@ -156,6 +195,7 @@ impl Offer {
 pub struct FleetTotals {
     pub lanes: [i32; LANE_COUNT],
     pub unit: LaneUnit,
+    pub topic: Topic,
 }
 
 impl FleetTotals {
@@ -200,16 +240,18 @@ impl FleetTotals {
             Energy(decode_lane(lane) + i64::from(self.lanes[remainder_lane]))
         };
         let (lowest, highest) = (Power(decode_lane(0)), Power(decode_lane(KNOT_COUNT - 1)));
+        let sustained_period = self.topic.get_sustained_period();
+        let decode_sustained =
+            |lane: usize| Power(sustained_period.map_or(0, |_| decode_lane(lane)));
         RoundReport {
             expected_power: self.clamp_power(target),
             metered_power: Power(decode_lane(METERED_POWER_LANE)),
             gross_power: Power(decode_lane(GROSS_POWER_LANE)),
-            sustainable_power: Power(
-                decode_lane(SUSTAINABLE_POWER_LANE)
-                    .min(decode_lane(FINAL_RATING_LANE))
-                    .max(decode_lane(CONTINUOUS_RATING_LANE)),
-            ),
-            continuous_power: Power(decode_lane(CONTINUOUS_RATING_LANE)),
+            sustainable_power: decode_sustained(SUSTAINABLE_POWER_LANE)
+                .min(decode_sustained(FINAL_RATING_LANE))
+                .max(decode_sustained(CONTINUOUS_RATING_LANE)),
+            continuous_power: decode_sustained(CONTINUOUS_RATING_LANE),
+            sustained_period,
             available_charge: -lowest,
             available_discharge: highest,
             site_count: self.get_site_count(),

@@ -139,6 +139,7 @@ pub fn decode_diffused_totals(
     lanes[SLEW_DEMAND_LANE] =
         own_offer.lanes[SLEW_DEMAND_LANE].saturating_mul(lanes[SITE_COUNT_LANE]);
     FleetTotals {
+        topic: crate::Topic::NONE,
         lanes,
         unit: LaneUnit::from_parameters(parameters),
     }

@@ -269,6 +269,7 @@ mod tests {
     /// Returns each site's copy of a lease whose random balancing flows far exceed `COMMAND`.
     fn draw_leases(announced_ms: u64, rng: &mut impl Rng) -> [Lease; SITE_COUNT] {
         let mut totals = FleetTotals {
+            topic: crate::Topic::NONE,
             lanes: [0; LANE_COUNT],
             unit: LaneUnit { exponent: 0 },
         };

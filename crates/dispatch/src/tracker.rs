@@ -179,7 +179,15 @@ mod tests {
         (lanes[SITE_COUNT_LANE], lanes[IN_SERVICE_CAPACITY_LANE]) = (3, 6_000_000);
         let unit = LaneUnit { exponent: 0 };
         let timing = LeaseTiming::new(Duration::from_millis(750), Duration::from_secs(3));
-        SlewBudget::new(&FleetTotals { lanes, unit }, target, timing)
+        SlewBudget::new(
+            &FleetTotals {
+                topic: crate::Topic::NONE,
+                lanes,
+                unit,
+            },
+            target,
+            timing,
+        )
     }
 
     /// Returns the change of the center knot in the last of the offers, which have one target each.

@@ -1,7 +1,7 @@
 //! Totals come from the network and readings from a device, so either may hold any value.
 
 use nexbridge_dispatch::{
-    Controller, FleetTotals, LANE_COUNT, LaneUnit, Lease, LeaseTiming, OfferRequest,
+    Controller, FleetTotals, LANE_COUNT, LaneUnit, Lease, LeaseTiming, OfferRequest, Topic,
 };
 use nexbridge_types::{
     BatteryReading, Energy, GatewaySet, Instant, Nameplate, OffsetCharge, Power,
@@ -43,7 +43,7 @@ proptest! {
         let (mut now, period) = (Instant(0), Duration::from_millis(500));
         controller.handle_setpoint(now);
         for ((lanes, exponent), reading, target, repeat_count) in rounds {
-            let totals = FleetTotals { lanes, unit: LaneUnit { exponent } };
+            let totals = FleetTotals { topic: Topic::select_for_epoch(0), lanes, unit: LaneUnit { exponent } };
             for _ in 0..repeat_count {
                 now += period;
                 controller.handle_reading(now, Some(reading));

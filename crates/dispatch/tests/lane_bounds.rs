@@ -1,6 +1,6 @@
 //! The lanes' sums fit 32 bits in the largest fleets.
 
-use nexbridge_dispatch::{Controller, FleetTotals, LaneUnit, LeaseTiming, OfferRequest};
+use nexbridge_dispatch::{Controller, FleetTotals, LaneUnit, LeaseTiming, OfferRequest, Topic};
 use nexbridge_types::{
     BatteryReading, Energy, FleetParameters, Instant, Nameplate, OffsetCharge, Power,
 };
@@ -34,13 +34,23 @@ fn sum_first_offers(site_count: i32, capacity_wh: i64, level_percent: f64) -> Fl
         is_permitted: true,
     };
     let mut offer = controller.build_offer(now, request, Power::ZERO);
-    controller.write_status_lanes(now, &mut offer, unit, 0, site_count as u32);
+    controller.write_status_lanes(
+        now,
+        &mut offer,
+        unit,
+        Topic::select_for_epoch(0),
+        site_count as u32,
+    );
     let lanes = std::array::from_fn(|lane| {
         (offer.lanes[lane].checked_mul(site_count)).unwrap_or_else(|| {
             panic!("lane {lane} overflows with {site_count} sites at {level_percent}%")
         })
     });
-    FleetTotals { lanes, unit }
+    FleetTotals {
+        topic: Topic::select_for_epoch(0),
+        lanes,
+        unit,
+    }
 }
 
 #[test]

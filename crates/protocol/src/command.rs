@@ -3,10 +3,10 @@
 use crate::flood::Flood;
 use crate::wire::announcement::EpochId;
 use nexbridge_dispatch::{
-    Controller, Lease, LeaseTiming, Offer, OfferRequest, Reservation, compute_noise_site_count,
+    Controller, Lease, LeaseTiming, Offer, OfferRequest, Reservation, Topic,
+    compute_noise_site_count,
 };
 use nexbridge_types::manifest::Finish;
-use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{
     BatteryReading, FleetParameters, GatewaySet, Instant, Power, RoundReport, ServiceEvent,
     StopState,
@@ -112,7 +112,7 @@ impl Command {
             return false;
         }
         if let Some(controller) = &mut self.controller {
-            controller.handle_status_totals(result_id.sequence, &lease.totals);
+            controller.handle_status_totals(&lease.totals);
             if self.diffused_offer.is_none() {
                 controller.handle_lease(now, lease);
             } else if is_newest && !lease.holds_command && held.is_some_and(|held| held.has_quorum)
@@ -160,7 +160,6 @@ impl Command {
                 holds_command: lease.holds_command,
                 is_in_service: lease.offer.is_in_service(),
                 commanded_power,
-                sustained_period: SustainedPeriod::from_epoch_sequence(result_id.sequence),
                 ..lease.totals.build_report(target)
             }));
         }
@@ -193,7 +192,7 @@ impl Command {
     pub fn build_offer(
         &mut self,
         now: Instant,
-        id: EpochId,
+        topic: Topic,
         mut request: OfferRequest,
         parameters: &FleetParameters,
     ) -> Offer {
@@ -213,7 +212,7 @@ impl Command {
             parameters.total_capacity,
             controller.get_capacity(),
         );
-        controller.write_status_lanes(now, &mut offer, request.unit, id.sequence, site_count);
+        controller.write_status_lanes(now, &mut offer, request.unit, topic, site_count);
         offer
     }
 

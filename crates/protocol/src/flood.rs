@@ -1,7 +1,9 @@
 //! The newest signed setpoint, and its flooding to the neighbors.
 
 use crate::wire::frame::{Frame, SetpointId};
+use crate::wire::setpoint::CompactSetpoint;
 use nexbridge_types::setpoint::{MAX_SETPOINT_LIFETIME_MS, MAX_SETPOINT_POWER};
+use nexbridge_types::signed::{Signable, is_valid_signature};
 use nexbridge_types::{
     FleetParameters, FleetTime, GatewaySet, Instant, Power, Setpoint, Signed, StopState,
 };
@@ -65,6 +67,8 @@ impl PeerFloodState {
 
 struct HeldSetpoint {
     signed: Signed<Setpoint>,
+    /// See [`CompactSetpoint::extension`].
+    extension: Vec<u8>,
     id: SetpointId,
     accepted_at: Instant,
     /// By the lifetime that the neighbors state. It omits the time that a copy has spent in queues.
@@ -188,7 +192,7 @@ impl Flood {
         let sequence = signed.value.sequence;
         if (self.newest.as_ref()).is_none_or(|held| held.id.sequence < sequence) {
             let remaining_ms = compute_remaining_ms(&signed.value, time.unwrap_or_default());
-            self.accept(now, signed.clone(), remaining_ms, parameters)?;
+            self.accept(now, signed.clone(), &[], remaining_ms, parameters)?;
         }
         match self.newest.as_ref().filter(|held| held.signed != signed) {
             Some(held) => Err(SetpointError::Stale {
@@ -204,10 +208,12 @@ impl Flood {
         &mut self,
         now: Instant,
         signed: Signed<Setpoint>,
+        extension: &[u8],
         remaining_lifetime_ms: u32,
         parameters: &FleetParameters,
     ) -> Result<(), SetpointError> {
         let setpoint = &signed.value;
+        let signed_bytes = [&setpoint.to_signed_bytes(), extension].concat();
         if setpoint.fleet_id != parameters.fleet_id {
             return Err(SetpointError::WrongFleet);
         } else if !parameters.operator_keys.contains(&setpoint.operator_key) {
@@ -217,7 +223,7 @@ impl Flood {
             || setpoint.gateways == GatewaySet::default()
         {
             return Err(SetpointError::OutOfRange);
-        } else if !signed.is_signed_by(&setpoint.operator_key) {
+        } else if !is_valid_signature(signed_bytes, signed.signature, &setpoint.operator_key) {
             return Err(SetpointError::InvalidSignature);
         }
         let mut remaining_lifetime = Duration::from_millis(remaining_lifetime_ms.into());
@@ -233,6 +239,7 @@ impl Flood {
         if let Some(old) = self.newest.replace(HeldSetpoint {
             id: SetpointId::from(&signed),
             signed,
+            extension: extension.to_vec(),
             accepted_at: now,
             expires_at,
         }) {
@@ -259,7 +266,7 @@ impl Flood {
                 .map(|(time, read_at)| FleetTime(time.0 + (now - read_at).as_millis() as u64))
                 .filter(|time| self.is_clock_established && issued_at <= *time)
                 .map_or(0, |time| compute_remaining_ms(&stored.value, time));
-            if self.accept(now, stored, lifetime_ms, parameters)
+            if self.accept(now, stored, &[], lifetime_ms, parameters)
                 == Err(SetpointError::UnknownOperator)
             {
                 self.record_dropped_time(issued_at);
@@ -357,7 +364,7 @@ impl Flood {
         peer.told = Some(held.id);
         Some(if self.is_awaiting_reply(peer) {
             Frame::Setpoint {
-                setpoint: (&held.signed).into(),
+                setpoint: CompactSetpoint::new(&held.signed, &held.extension),
                 remaining_lifetime_ms: (held.expires_at - arrival).as_millis() as u32,
             }
         } else {
@@ -415,7 +422,7 @@ mod tests {
             };
             flood.restore_setpoint(sign_setpoint(2, 2));
             let (now, parameters) = (Instant(1_000_000), build_manifest(0).parameters);
-            (flood.accept(now, sign_setpoint(1, 1), 0, &parameters)).unwrap();
+            (flood.accept(now, sign_setpoint(1, 1), &[], 0, &parameters)).unwrap();
             assert_eq!(get_stated_lifetime_ms(&flood, now), expected_ms);
         }
     }
@@ -434,7 +441,7 @@ mod tests {
         ] {
             let mut flood = Flood::default();
             flood
-                .accept(Instant(0), signed.clone(), first_ms, &parameters)
+                .accept(Instant(0), signed.clone(), &[], first_ms, &parameters)
                 .unwrap();
             let now = Instant(0) + Duration::from_millis(delay_ms);
             let order = flood.merge_expiry(now, id, second_ms);

@@ -17,7 +17,7 @@ fn build_link_sets(up: u64, interrupted: u64) -> LinkSets {
 fn start_pair() -> [Gather<1>; 2] {
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     let [mut parent, mut child] = [true, false]
-        .map(|is_initiator| Gather::new([1], build_link_sets(1, 0), is_initiator, &mut rng));
+        .map(|is_initiator| Gather::new(&[1], build_link_sets(1, 0), is_initiator, &mut rng));
     child.handle_message(0, &parent.poll_message(0).unwrap());
     [parent, child]
 }

@@ -62,7 +62,7 @@ impl MeshModel {
     fn join_gather(&self, node: usize, is_initiator: bool) -> SmallGather {
         let links = self.build_link_sets(node);
         let mut rng = ChaCha8Rng::seed_from_u64(node as u64);
-        Gather::new([get_input(node)], links, is_initiator, &mut rng)
+        Gather::new(&[get_input(node)], links, is_initiator, &mut rng)
     }
 
     fn get_seed(&self, node: usize, link_index: usize) -> u64 {
@@ -90,8 +90,11 @@ impl MeshModel {
                     link_state.acknowledged_version = 0;
                     link_state.needs_acknowledgement = false;
                     if let Role::Child(sum) = link_state.role {
-                        let mask =
-                            Sum::derive_mask(self.get_seed(peer, peer_link_index), link_state.seed);
+                        let mask = Sum::derive_mask(
+                            self.get_seed(peer, peer_link_index),
+                            link_state.seed,
+                            1,
+                        );
                         state.is_input_exposed |= (sum + mask).lanes == [get_input(node)];
                         state.report_links[node] |= 1 << link_index;
                     }

@@ -24,7 +24,7 @@ fn run_gather(node_count: usize, links: &[(usize, usize)]) -> Option<(i32, u8)> 
     };
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     let mut gathers = vec![None; node_count];
-    gathers[0] = Some(Gather::<1>::new([1], build_link_sets(0), true, &mut rng));
+    gathers[0] = Some(Gather::<1>::new(&[1], build_link_sets(0), true, &mut rng));
     for _ in 0..10 * node_count {
         for node in 0..node_count {
             for (link_index, peer) in list_peers(node).into_iter().enumerate() {
@@ -39,7 +39,9 @@ fn run_gather(node_count: usize, links: &[(usize, usize)]) -> Option<(i32, u8)> 
                 };
                 let peer_link_index = list_peers(peer).iter().position(|other| *other == node);
                 gathers[peer]
-                    .get_or_insert_with(|| Gather::new([1], build_link_sets(peer), false, &mut rng))
+                    .get_or_insert_with(|| {
+                        Gather::new(&[1], build_link_sets(peer), false, &mut rng)
+                    })
                     .handle_message(peer_link_index.unwrap(), &message);
             }
         }

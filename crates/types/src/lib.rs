@@ -1,8 +1,10 @@
 //! Quantities, keys, manifests and setpoints that every Nexbridge crate shares.
 
 pub mod battery;
+mod encoded;
 pub mod inverter;
 pub mod keys;
+pub mod level;
 pub mod manifest;
 mod meter_id;
 pub mod node_id;
@@ -14,7 +16,9 @@ pub mod time;
 pub mod units;
 
 pub use battery::{BatteryReading, Nameplate, OffsetCharge};
+pub use encoded::Encoded;
 pub use keys::{PublicKeys, SecretKey};
+pub use level::{Level, LevelRange, SUPPORTED_LEVELS};
 pub use manifest::{FleetParameters, Manifest, Member, NodeManifest};
 pub use meter_id::{MeterId, MeterSource};
 pub use node_id::{GatewaySet, NodeId};

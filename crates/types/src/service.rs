@@ -30,23 +30,52 @@ pub struct Contact {
 
 /// Selects the service that receives a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
 pub enum Channel {
-    Settlement = 0,
-    Manifest = 1,
-    Membership = 2,
-    Stop = 3,
+    Settlement,
+    Manifest,
+    Membership,
+    Stop,
     /// Between sites and gateways.
-    Pool = 4,
+    Pool,
     /// The gateways' replicated log.
-    Log = 5,
-    Audit = 6,
+    Log,
+    Audit,
+    /// That of a later release. A node discards its messages.
+    Unknown(u8),
+}
+
+/// The index is the channel's id on the wire.
+const KNOWN_CHANNELS: &[Channel] = &[
+    Channel::Settlement,
+    Channel::Manifest,
+    Channel::Membership,
+    Channel::Stop,
+    Channel::Pool,
+    Channel::Log,
+    Channel::Audit,
+];
+
+impl From<u8> for Channel {
+    fn from(id: u8) -> Self {
+        (KNOWN_CHANNELS.get(usize::from(id)).copied()).unwrap_or(Self::Unknown(id))
+    }
+}
+
+impl From<Channel> for u8 {
+    fn from(channel: Channel) -> Self {
+        if let Channel::Unknown(id) = channel {
+            return id;
+        }
+        let index = KNOWN_CHANNELS.iter().position(|known| *known == channel);
+        index.expect("KNOWN_CHANNELS lists every channel") as u8
+    }
 }
 
 /// A direction and a duration for which the fleet reports the power that it can sustain. Successive
-/// epochs sum one each, so that the four figures cost one lane.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// epochs sum one each, so that the four figures share one group of lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SustainedPeriod {
-    #[default]
     Discharge15Minutes,
     Charge15Minutes,
     Discharge60Minutes,
@@ -60,10 +89,6 @@ impl SustainedPeriod {
         Self::Discharge60Minutes,
         Self::Charge60Minutes,
     ];
-
-    pub fn from_epoch_sequence(sequence: u32) -> Self {
-        Self::ALL[sequence as usize % Self::ALL.len()]
-    }
 
     pub fn is_discharge(self) -> bool {
         matches!(self, Self::Discharge15Minutes | Self::Discharge60Minutes)
@@ -116,7 +141,8 @@ pub struct RoundReport {
     pub sustainable_power: Power,
     /// The part of it from the sites that last that long at full power. It has no privacy noise.
     pub continuous_power: Power,
-    pub sustained_period: SustainedPeriod,
+    /// `None` if the epoch has summed another figure, in which case the two powers above are zero.
+    pub sustained_period: Option<SustainedPeriod>,
     /// A magnitude.
     pub available_charge: Power,
     pub available_discharge: Power,

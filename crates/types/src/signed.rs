@@ -34,24 +34,33 @@ pub struct Signed<T> {
 
 impl<T: Signable> Signed<T> {
     pub fn new(value: T, secret: &SecretKey) -> Self {
-        let signature = secret.derive_signing_key().sign(&value.to_signed_bytes());
+        let signature = sign_bytes(&value.to_signed_bytes(), secret);
         Self { value, signature }
     }
 
     pub fn is_signed_by(&self, signer: &SignerKey) -> bool {
-        let entry = (self.signature, *signer, self.value.to_signed_bytes());
-        VERIFIED.with_borrow_mut(|verified| {
-            if verified.contains(&entry) {
-                return true;
-            }
-            let is_valid = VerifyingKey::from_bytes(&signer.0)
-                .and_then(|key| key.verify_strict(&entry.2, &self.signature))
-                .is_ok();
-            if is_valid {
-                verified.truncate(MEMO_LENGTH - 1);
-                verified.push_front(entry);
-            }
-            is_valid
-        })
+        is_valid_signature(self.value.to_signed_bytes(), self.signature, signer)
     }
+}
+
+/// `bytes` must start with a domain, as those of [`Signable::to_signed_bytes`] do.
+pub fn sign_bytes(bytes: &[u8], secret: &SecretKey) -> Signature {
+    secret.derive_signing_key().sign(bytes)
+}
+
+pub fn is_valid_signature(bytes: Vec<u8>, signature: Signature, signer: &SignerKey) -> bool {
+    let entry = (signature, *signer, bytes);
+    VERIFIED.with_borrow_mut(|verified| {
+        if verified.contains(&entry) {
+            return true;
+        }
+        let is_valid = VerifyingKey::from_bytes(&signer.0)
+            .and_then(|key| key.verify_strict(&entry.2, &signature))
+            .is_ok();
+        if is_valid {
+            verified.truncate(MEMO_LENGTH - 1);
+            verified.push_front(entry);
+        }
+        is_valid
+    })
 }

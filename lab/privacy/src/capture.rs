@@ -75,6 +75,7 @@ fn describe_frame(frame: &Frame) -> Value {
             json!({ "type": "setpoint_acknowledgement", "sequence": id.sequence })
         }
         Frame::SetpointRequest => json!({ "type": "setpoint_request" }),
+        Frame::Unknown(frame) => json!({ "type": "unknown", "tag": frame.tag }),
         Frame::Segment(segment) => json!({
             "type": "segment",
             "channel": format!("{:?}", segment.channel).to_lowercase(),
@@ -113,7 +114,7 @@ fn describe_mix_frame<const N: usize>(name: &str, frame: &MixFrame<N>) -> Value 
 }
 
 fn describe_epoch_frame(frame: &EpochFrame) -> Value {
-    let announcement = frame.announcement.map(|announcement| {
+    let announcement = frame.announcement.as_ref().map(|announcement| {
         json!({
             "initiator": announcement.statement.initiator.to_string(),
             "lane_exponent": announcement.statement.unit_exponent,
@@ -142,7 +143,9 @@ fn describe_gather_message(message: &EpochMessage) -> Value {
         return json!({ "type": "reset" });
     };
     let sum = match &state.role {
-        Role::Child(sum) => Some(json!({ "lanes": sum.lanes[..], "check": sum.check })),
+        Role::Child(sum) => {
+            Some(json!({ "lanes": sum.lanes[..sum.lane_count.into()], "check": sum.check }))
+        }
         Role::Neighbor | Role::PendingChild => None,
     };
     json!({

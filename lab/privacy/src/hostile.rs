@@ -6,7 +6,8 @@
 
 use crate::observer::{CAPACITY_LANE, LaneDecoder, STORED_ENERGY_LANE};
 use crate::testbed::{Adversary, NAMEPLATE, SITE_COUNT, Testbed};
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, SITE_COUNT_LANE};
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, SITE_COUNT_LANE, Topic};
+use nexbridge_protocol::lanes::Layout;
 use nexbridge_protocol::wire::announcement::{
     AnnouncedLease, Announcement, Basis, EpochId, EpochResult, Rank, Statement,
 };
@@ -104,9 +105,15 @@ impl HostileNeighbor {
             gateways: self.parameters.gateways,
             membership_digest: 0,
             keeps_basis: true,
-            totals: FleetTotals { lanes, unit },
+            totals: FleetTotals {
+                lanes,
+                unit,
+                topic: Topic::NONE,
+            },
         };
         let statement = Statement {
+            layout: Layout::from_level(nexbridge_types::Level::FIRST),
+            topic: Topic::NONE,
             manifest_revision: 1,
             is_fleet_active: false,
             stop_sequence: None,
@@ -174,7 +181,7 @@ impl HostileNeighbor {
                 let Role::Child(sum) = state.role else {
                     return;
                 };
-                let report = sum + Sum::derive_mask(MASK_SEED, state.seed);
+                let report = sum + Sum::derive_mask(MASK_SEED, state.seed, sum.lane_count);
                 let [stored, capacity] =
                     [STORED_ENERGY_LANE, CAPACITY_LANE].map(|lane| report.lanes[lane]);
                 if report.check == 0 && i64::from(capacity) == NAMEPLATE.capacity.0 {

@@ -10,7 +10,7 @@ use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
 use nexbridge_push_sum::gather::{GatherMessage, LinkState, Role};
 use nexbridge_scenario::FaultAction;
 use nexbridge_types::{
-    Channel, FleetParameters, Instant, NodeId, Service, ServiceEvent, ServiceOutput,
+    Channel, Encoded, FleetParameters, Instant, NodeId, Service, ServiceEvent, ServiceOutput,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -104,11 +104,11 @@ impl Liar {
                 Some(offset_s)
                     if forgery_count % 2 == 0 || !lies.contains_key(&FaultAction::LieResult) =>
                 {
-                    forge_time(*frame, id, *offset_s)
+                    forge_time(frame.clone(), id, *offset_s)
                 }
                 _ => lies
                     .get(&FaultAction::LieResult)
-                    .and_then(|_| forge_result(*frame, id)),
+                    .and_then(|_| forge_result(frame.clone(), id)),
             }
         }))
     }
@@ -168,7 +168,8 @@ fn shift_lanes(lanes: &mut [i32], shift: i32, is_concealed: bool) {
 /// Starts an epoch with the best rank and the longest latency, whose result makes every site discharge. It
 /// alternates between the name `g0` and the liar's own.
 fn forge_result(mut frame: EpochFrame, id: NodeId) -> Option<EpochFrame> {
-    let statement = &mut frame.announcement.as_mut()?.statement;
+    let announcement = frame.announcement.as_mut()?;
+    let mut statement = *announcement.statement;
     let Basis::Lease(lease) = &mut statement.basis else {
         return None;
     };
@@ -182,6 +183,7 @@ fn forge_result(mut frame: EpochFrame, id: NodeId) -> Option<EpochFrame> {
         (statement.initiator, statement.time) = (id, None);
     }
     frame.id.rank = Rank::new(statement.initiator, 0);
+    announcement.statement = Encoded::new(statement);
     Some(frame)
 }
 
@@ -189,7 +191,7 @@ fn forge_result(mut frame: EpochFrame, id: NodeId) -> Option<EpochFrame> {
 fn forge_time(mut frame: EpochFrame, id: NodeId, offset_s: f64) -> Option<EpochFrame> {
     let announcement = frame.announcement.as_mut()?;
     let EpochId { rank, sequence } = &mut frame.id;
-    let statement = &mut announcement.statement;
+    let mut statement = *announcement.statement;
     let time = statement.time.as_mut()?;
     time.0 = time.0.saturating_add_signed((offset_s * 1e3) as i64);
     if *sequence % 3 == 1 {
@@ -198,5 +200,6 @@ fn forge_time(mut frame: EpochFrame, id: NodeId, offset_s: f64) -> Option<EpochF
     if *sequence % 3 != 2 {
         *rank = Rank::new(statement.initiator, 0);
     }
+    announcement.statement = Encoded::new(statement);
     Some(frame)
 }

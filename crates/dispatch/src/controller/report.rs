@@ -67,7 +67,11 @@ mod tests {
             start: now,
             timing: TIMING,
             is_interrupted,
-            totals: FleetTotals { lanes, unit: UNIT },
+            totals: FleetTotals {
+                topic: crate::Topic::NONE,
+                lanes,
+                unit: UNIT,
+            },
             offer,
             gateways: GatewaySet(1),
             holds_command: true,

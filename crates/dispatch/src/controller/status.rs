@@ -2,10 +2,10 @@
 //! `journal/status-lanes.md` has the alternatives.
 
 use super::Controller;
-use crate::SECONDS_PER_POINT_AT_1C;
 use crate::disclosure::compute_hidden_distance;
 use crate::offer::*;
 use crate::sustain::{Trajectory, compute_end_level, compute_noise_bound};
+use crate::{SECONDS_PER_POINT_AT_1C, Topic};
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{Instant, SecretKey};
 
@@ -46,34 +46,36 @@ impl Controller {
         self.status_noise = noise;
     }
 
-    /// Takes the totals of the epoch `epoch_sequence`.
-    pub fn handle_status_totals(&mut self, epoch_sequence: u32, totals: &FleetTotals) {
+    pub fn handle_status_totals(&mut self, totals: &FleetTotals) {
+        let Some(period) = totals.topic.get_sustained_period() else {
+            return;
+        };
         let capacity = f64::from(totals.lanes[IN_SERVICE_CAPACITY_LANE].max(1));
         let [mean, mean_square] =
             RESERVE_MOMENT_LANES.map(|lane| f64::from(totals.lanes[lane]) / capacity);
-        let is_discharge = SustainedPeriod::from_epoch_sequence(epoch_sequence).is_discharge();
-        self.end_levels[usize::from(is_discharge)] = 100.0 * compute_end_level(mean, mean_square);
+        self.end_levels[usize::from(period.is_discharge())] =
+            100.0 * compute_end_level(mean, mean_square);
     }
 
-    /// Completes the offer that [`Self::build_offer`] has built for the epoch `epoch_sequence`.
+    /// Completes the offer that [`Self::build_offer`] has built for an epoch with `topic`.
     pub fn write_status_lanes(
         &self,
         now: Instant,
         offer: &mut Offer,
         unit: LaneUnit,
-        epoch_sequence: u32,
+        topic: Topic,
         site_count: u32,
     ) {
         offer.lanes[GROSS_POWER_LANE] = offer.lanes[METERED_POWER_LANE].saturating_abs();
         let level = self.device.get_level_percent(now);
-        let Some(level) = level.filter(|_| offer.is_in_service()) else {
+        let level = level.filter(|_| offer.is_in_service());
+        let Some((level, period)) = level.zip(topic.get_sustained_period()) else {
             return;
         };
         let capacity_wh = unit.decode(offer.lanes[IN_SERVICE_CAPACITY_LANE]) as f64;
         let hidden_distance = self.schedule.get_newest_lease(now).map_or(0.0, |lease| {
             compute_hidden_distance(level, capacity_wh, &lease.totals)
         });
-        let period = SustainedPeriod::from_epoch_sequence(epoch_sequence);
         // An aged battery moves its level as far as the enrolled one would in this longer time.
         let duration_s = (period.get_duration().as_secs_f64() * (1.0 + ENERGY_RESERVE)
             + TAPER_TIME_S)
@@ -150,7 +152,11 @@ mod tests {
             start: now,
             timing,
             is_interrupted: false,
-            totals: FleetTotals { lanes, unit },
+            totals: FleetTotals {
+                topic: crate::Topic::NONE,
+                lanes,
+                unit,
+            },
             offer: Offer::EMPTY,
             gateways: GatewaySet(1),
             holds_command: true,
@@ -165,8 +171,8 @@ mod tests {
             is_permitted: true,
         };
         let mut offer = controller.build_offer(now, request, Power::ZERO);
-        let sequence = SustainedPeriod::Discharge60Minutes as u32;
-        controller.write_status_lanes(now, &mut offer, unit, sequence, 1_000);
+        let topic = SustainedPeriod::Discharge60Minutes.into();
+        controller.write_status_lanes(now, &mut offer, unit, topic, 1_000);
         offer.lanes[SUSTAINABLE_POWER_LANE]
     }
 

@@ -190,8 +190,10 @@ impl FleetView {
                     tolerance,
                 )
             });
-        self.sustainable_powers[report.sustained_period as usize] =
-            Some((discount_sustainable_power(&report, &self.parameters), now));
+        if let Some(period) = report.sustained_period {
+            self.sustainable_powers[period as usize] =
+                Some((discount_sustainable_power(&report, &self.parameters), now));
+        }
         self.round = Some(Round {
             report,
             received_at: now,

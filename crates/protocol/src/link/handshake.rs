@@ -3,10 +3,11 @@
 //!
 //! Before the MAC, each message echoes the id of the one that it answers, which shows that it is no replay.
 
-use crate::wire::DatagramError;
 use crate::wire::datagram::{HEADER_LENGTH, Header, Kind, TAG_LENGTH};
+use crate::wire::parameters::LinkParameters;
+use crate::wire::{DatagramError, MAX_DATAGRAM_LENGTH};
 use curve25519_dalek::MontgomeryPoint;
-use nexbridge_types::NodeId;
+use nexbridge_types::{NodeId, SUPPORTED_LEVELS};
 use rand::Rng;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver, FallbackResolver, RingResolver};
@@ -14,16 +15,38 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState, StatelessTransportState};
 
 const NOISE_PATTERN: &str = "Noise_KK_25519_ChaChaPoly_SHA256";
-const NOISE_MESSAGE_LENGTH: usize = 32 + 8 + TAG_LENGTH;
 const MESSAGE_ID_LENGTH: usize = 8;
-const ECHO_OFFSET: usize = HEADER_LENGTH + NOISE_MESSAGE_LENGTH;
-const MAC_OFFSET: usize = ECHO_OFFSET + MESSAGE_ID_LENGTH;
+/// The echo and the MAC.
+const TRAILER_LENGTH: usize = MESSAGE_ID_LENGTH + TAG_LENGTH;
 
-pub type HandshakeDatagram = [u8; MAC_OFFSET + TAG_LENGTH];
+/// A header, a message of at least `MESSAGE_ID_LENGTH` bytes, and a trailer.
+#[derive(Clone, PartialEq, Eq)]
+pub struct HandshakeDatagram(Box<[u8]>);
 
-/// Returns the start of the ephemeral key, or the nonce of a challenge.
-pub fn get_message_id(datagram: &HandshakeDatagram) -> &[u8] {
-    &datagram[HEADER_LENGTH..][..MESSAGE_ID_LENGTH]
+impl HandshakeDatagram {
+    /// Its trailer is zero.
+    fn new(kind: Kind, sender: NodeId, message: &[u8]) -> Self {
+        let mut bytes = Vec::new();
+        Header { kind, sender }.encode(&mut bytes);
+        Self([&bytes, message, &[0; TRAILER_LENGTH]].concat().into())
+    }
+
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Returns the start of the ephemeral key, or the nonce of a challenge.
+    pub fn get_message_id(&self) -> &[u8] {
+        &self.get_message()[..MESSAGE_ID_LENGTH]
+    }
+
+    fn get_message(&self) -> &[u8] {
+        &self.0[HEADER_LENGTH..self.0.len() - TRAILER_LENGTH]
+    }
+
+    fn get_echo(&self) -> &[u8] {
+        &self.0[self.0.len() - TRAILER_LENGTH..][..MESSAGE_ID_LENGTH]
+    }
 }
 
 /// This node's side of every link.
@@ -35,7 +58,7 @@ pub struct Identity {
 
 pub struct Session {
     pub cipher: StatelessTransportState,
-    pub peer_incarnation: u64,
+    pub peer_parameters: LinkParameters,
 }
 
 pub struct Initiation {
@@ -45,7 +68,7 @@ pub struct Initiation {
 
 impl Initiation {
     pub fn is_answered_by(&self, reply: &HandshakeDatagram) -> bool {
-        &reply[ECHO_OFFSET..MAC_OFFSET] == get_message_id(&self.datagram)
+        reply.get_echo() == self.datagram.get_message_id()
     }
 }
 
@@ -99,8 +122,7 @@ pub(super) fn prepare_builder<'a>(
 pub struct Handshaker {
     peer_key: [u8; 32],
     mac_key: [u8; 32],
-    /// Random per link state, so that the peer notices its loss, even after a wipe or rollback.
-    incarnation: u64,
+    parameters: LinkParameters,
     /// Increases with every response, so that each challenge admits at most one initiation.
     nonce: u64,
 }
@@ -111,28 +133,30 @@ impl Handshaker {
         let key_material = [&shared_secret.as_bytes()[..], &identity.fleet_id].concat();
         Self {
             peer_key,
-            incarnation,
+            parameters: LinkParameters {
+                incarnation,
+                levels: SUPPORTED_LEVELS,
+            },
             nonce: incarnation,
             mac_key: blake3::derive_key("nexbridge v1 handshake mac", &key_material),
         }
     }
 
     pub fn verify_mac(&self, datagram: &[u8]) -> Result<HandshakeDatagram, DatagramError> {
-        let datagram =
-            HandshakeDatagram::try_from(datagram).map_err(|_| DatagramError::Malformed)?;
-        let mac = self.compute_mac(&datagram);
-        let difference = mac
-            .iter()
-            .zip(&datagram[MAC_OFFSET..])
-            .fold(0, |bits, (a, b)| bits | (a ^ b));
+        if datagram.len() < HEADER_LENGTH + MESSAGE_ID_LENGTH + TRAILER_LENGTH {
+            return Err(DatagramError::Malformed);
+        }
+        let (content, mac) = datagram.split_at(datagram.len() - TAG_LENGTH);
+        let difference =
+            (self.compute_mac(content).iter().zip(mac)).fold(0, |bits, (a, b)| bits | (a ^ b));
         (difference == 0)
-            .then_some(datagram)
+            .then(|| HandshakeDatagram(datagram.into()))
             .ok_or(DatagramError::Forged)
     }
 
     /// Whether the peer has sent `initiation` after this node's last response.
     pub fn is_fresh(&self, initiation: &HandshakeDatagram) -> bool {
-        initiation[ECHO_OFFSET..MAC_OFFSET] == self.nonce.to_le_bytes()
+        initiation.get_echo() == self.nonce.to_le_bytes()
     }
 
     /// Asks the peer to show that `initiation` is fresh.
@@ -141,9 +165,9 @@ impl Handshaker {
         identity: &Identity,
         initiation: &HandshakeDatagram,
     ) -> HandshakeDatagram {
-        let mut datagram = build_empty_datagram(Kind::Challenge, identity.id);
-        datagram[HEADER_LENGTH..][..MESSAGE_ID_LENGTH].copy_from_slice(&self.nonce.to_le_bytes());
-        self.write_trailer(&mut datagram, get_message_id(initiation));
+        let mut datagram =
+            HandshakeDatagram::new(Kind::Challenge, identity.id, &self.nonce.to_le_bytes());
+        self.write_trailer(&mut datagram, initiation.get_message_id());
         datagram
     }
 
@@ -153,8 +177,8 @@ impl Handshaker {
         initiation: &mut Initiation,
         challenge: &HandshakeDatagram,
     ) -> bool {
-        let previous = initiation.datagram;
-        self.write_trailer(&mut initiation.datagram, get_message_id(challenge));
+        let previous = initiation.datagram.clone();
+        self.write_trailer(&mut initiation.datagram, challenge.get_message_id());
         initiation.datagram != previous
     }
 
@@ -180,17 +204,17 @@ impl Handshaker {
     ) -> Result<(Session, HandshakeDatagram), snow::Error> {
         self.nonce = self.nonce.wrapping_add(1);
         let mut state = self.build_state(identity, false, rng)?;
-        let peer_incarnation = read_message(&mut state, initiation)?;
+        let peer_parameters = read_message(&mut state, initiation)?;
         let response = self.write_message(
             identity,
             Kind::Response,
             &mut state,
-            get_message_id(initiation),
+            initiation.get_message_id(),
         )?;
         Ok((
             Session {
                 cipher: state.into_stateless_transport_mode()?,
-                peer_incarnation,
+                peer_parameters,
             },
             response,
         ))
@@ -201,14 +225,14 @@ impl Handshaker {
         initiation: &mut Option<Initiation>,
         response: &HandshakeDatagram,
     ) -> Option<Session> {
-        let peer_incarnation = read_message(&mut initiation.as_mut()?.state, response).ok()?;
+        let peer_parameters = read_message(&mut initiation.as_mut()?.state, response).ok()?;
         Some(Session {
             cipher: initiation
                 .take()?
                 .state
                 .into_stateless_transport_mode()
                 .ok()?,
-            peer_incarnation,
+            peer_parameters,
         })
     }
 
@@ -234,40 +258,33 @@ impl Handshaker {
         state: &mut HandshakeState,
         echoed_id: &[u8],
     ) -> Result<HandshakeDatagram, snow::Error> {
-        let mut datagram = build_empty_datagram(kind, identity.id);
-        state.write_message(
-            &self.incarnation.to_le_bytes(),
-            &mut datagram[HEADER_LENGTH..],
-        )?;
+        let mut message = [0; MAX_DATAGRAM_LENGTH];
+        let length = state.write_message(&self.parameters.encode(), &mut message)?;
+        let mut datagram = HandshakeDatagram::new(kind, identity.id, &message[..length]);
         self.write_trailer(&mut datagram, echoed_id);
         Ok(datagram)
     }
 
     fn write_trailer(&self, datagram: &mut HandshakeDatagram, echoed_id: &[u8]) {
-        datagram[ECHO_OFFSET..MAC_OFFSET].copy_from_slice(echoed_id);
-        let mac = self.compute_mac(datagram);
-        datagram[MAC_OFFSET..].copy_from_slice(&mac);
+        let mac_offset = datagram.0.len() - TAG_LENGTH;
+        let (content, mac) = datagram.0.split_at_mut(mac_offset);
+        content[mac_offset - MESSAGE_ID_LENGTH..].copy_from_slice(echoed_id);
+        mac.copy_from_slice(&self.compute_mac(content));
     }
 
-    fn compute_mac(&self, datagram: &HandshakeDatagram) -> [u8; TAG_LENGTH] {
-        *blake3::keyed_hash(&self.mac_key, &datagram[..MAC_OFFSET])
+    fn compute_mac(&self, content: &[u8]) -> [u8; TAG_LENGTH] {
+        *blake3::keyed_hash(&self.mac_key, content)
             .as_bytes()
             .first_chunk()
             .expect("a hash has 32 bytes")
     }
 }
 
-fn build_empty_datagram(kind: Kind, sender: NodeId) -> HandshakeDatagram {
-    let mut datagram = [0; _];
-    Header { kind, sender }.encode(&mut &mut datagram[..]);
-    datagram
-}
-
 fn read_message(
     state: &mut HandshakeState,
     datagram: &HandshakeDatagram,
-) -> Result<u64, snow::Error> {
-    let mut incarnation = [0; 8];
-    state.read_message(&datagram[HEADER_LENGTH..ECHO_OFFSET], &mut incarnation)?;
-    Ok(u64::from_le_bytes(incarnation))
+) -> Result<LinkParameters, snow::Error> {
+    let mut payload = [0; MAX_DATAGRAM_LENGTH];
+    let length = state.read_message(datagram.get_message(), &mut payload)?;
+    LinkParameters::decode(&payload[..length]).map_err(|_| snow::Error::Input)
 }

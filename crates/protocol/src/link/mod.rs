@@ -17,8 +17,8 @@ use crate::wire::datagram::{
     Acknowledgement, COUNTER_LENGTH, HEADER_LENGTH, Header, Kind, LinkHeader, Timestamp,
 };
 use bytes::{Buf, BufMut};
-use handshake::{HandshakeDatagram, Handshaker, Initiation, Session, get_message_id};
-use nexbridge_types::{Instant, Member};
+use handshake::{HandshakeDatagram, Handshaker, Initiation, Session};
+use nexbridge_types::{Instant, LevelRange, Member};
 use peer_clock::PeerClock;
 use rand::Rng;
 use replay::ReplayWindow;
@@ -117,11 +117,17 @@ impl Link {
     /// Whether the peer may continue streams that this node has discarded, as after another process has
     /// used its key. Only a new link, which has a new incarnation, makes the peer discard them too.
     pub fn needs_replacement(&self) -> bool {
-        let is_former =
-            |session: &Session| self.former_incarnations.contains(&session.peer_incarnation);
+        let is_former = |session: &Session| {
+            self.former_incarnations
+                .contains(&session.peer_parameters.incarnation)
+        };
         self.has_peer_restarted
             && (self.current.as_ref().is_some_and(is_former)
                 || self.former_incarnations.len() > MAX_FORMER_INCARNATION_COUNT)
+    }
+
+    pub fn get_peer_levels(&self) -> Option<LevelRange> {
+        Some(self.current.as_ref()?.peer_parameters.levels)
     }
 
     pub fn has_loss_bursts(&self, now: Instant) -> bool {
@@ -165,7 +171,7 @@ impl Link {
         };
         if kind == Kind::Challenge {
             if self.handshaker.answer_challenge(initiation, &datagram) {
-                self.unsent_handshake = Some((source, initiation.datagram));
+                self.unsent_handshake = Some((source, initiation.datagram.clone()));
             }
         } else if now >= self.next_response_read_at {
             match Handshaker::complete(&mut self.initiation, &datagram) {
@@ -189,11 +195,11 @@ impl Link {
     ) -> Result<(), DatagramError> {
         let reply = match (&self.initiation, &self.pending) {
             // When both ends initiate, the lower id's handshake is the one that completes.
-            (Some(own), _) if identity.id < self.peer.id => own.datagram,
+            (Some(own), _) if identity.id < self.peer.id => own.datagram.clone(),
             (_, Some(pending))
-                if get_message_id(&pending.initiation) == get_message_id(&datagram) =>
+                if pending.initiation.get_message_id() == datagram.get_message_id() =>
             {
-                pending.response
+                pending.response.clone()
             }
             // Either initiation may be a replay.
             (_, Some(_)) if !self.handshaker.is_fresh(&datagram) => {
@@ -209,7 +215,7 @@ impl Link {
                 self.pending = Some(PendingSession {
                     session,
                     initiation: datagram,
-                    response,
+                    response: response.clone(),
                 });
                 self.unsent_handshake = Some((source, response));
                 return Ok(());
@@ -217,7 +223,7 @@ impl Link {
         };
         let reply = (source, reply);
         if self.unsent_replies.len() < MAX_UNSENT_REPLY_COUNT
-            && self.unsent_handshake != Some(reply)
+            && self.unsent_handshake.as_ref() != Some(&reply)
             && !self.unsent_replies.contains(&reply)
         {
             self.unsent_replies.push_back(reply);
@@ -296,15 +302,15 @@ impl Link {
     }
 
     fn promote_session(&mut self, now: Instant, session: Session, rng: &mut impl Rng) {
-        let incarnation = session.peer_incarnation;
+        let incarnation = session.peer_parameters.incarnation;
         self.previous = self.current.replace(session);
         let former = self
             .previous
-            .take_if(|old| old.peer_incarnation != incarnation);
-        (self.former_incarnations).extend(former.map(|old| old.peer_incarnation));
+            .take_if(|old| old.peer_parameters.incarnation != incarnation);
+        (self.former_incarnations).extend(former.map(|old| old.peer_parameters.incarnation));
         if self.previous.is_none() {
             self.pending
-                .take_if(|pending| pending.session.peer_incarnation != incarnation);
+                .take_if(|pending| pending.session.peer_parameters.incarnation != incarnation);
             self.window = ReplayWindow::default();
             self.liveness.reset(now);
             self.peer_clock = PeerClock::default();
@@ -340,7 +346,7 @@ impl Link {
                 self.unsent_handshake = self
                     .initiation
                     .as_ref()
-                    .map(|initiation| (address, initiation.datagram));
+                    .map(|initiation| (address, initiation.datagram.clone()));
             }
         }
         has_expired
@@ -357,8 +363,9 @@ impl Link {
     pub fn poll_handshake(&mut self, datagram: &mut [u8]) -> Option<(SocketAddr, usize)> {
         let (address, handshake) =
             (self.unsent_handshake.take()).or_else(|| self.unsent_replies.pop_front())?;
-        datagram[..handshake.len()].copy_from_slice(&handshake);
-        Some((address, handshake.len()))
+        let bytes = handshake.get_bytes();
+        datagram[..bytes.len()].copy_from_slice(bytes);
+        Some((address, bytes.len()))
     }
 
     /// Whether a datagram must be sent even if there is no frame for it.

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::SumHistory;
 #[cfg(feature = "frame-filter")]
-use crate::wire::frame::{EpochFrame, Frame, MAX_CONTROL_FRAME_LENGTH};
+use crate::wire::frame::{EpochFrame, Frame};
 
 /// Takes each outgoing epoch frame, and may return a further one, which is sent if the datagram has room.
 #[cfg(feature = "frame-filter")]
@@ -36,7 +36,7 @@ impl Node {
     ) -> EpochFrame {
         if let Some(filter) = &mut self.frame_filter
             && let Some(further_frame) = filter(&mut frame)
-            && output.len() >= 2 * MAX_CONTROL_FRAME_LENGTH
+            && output.len() >= 2 * self.rounds.epochs.get_max_frame_length()
         {
             Frame::Epoch(further_frame).encode(output);
         }

@@ -23,8 +23,8 @@ use neighbor::{Neighbor, build_link_sets, has_slow_links};
 use nexbridge_dispatch::{Controller, StatusNoise};
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{
-    BatteryReading, Channel, FleetTime, Instant, NodeId, NodeManifest, Power, SecretKey,
-    ServiceEvent, Setpoint, Signed,
+    BatteryReading, Channel, FleetTime, Instant, LevelRange, NodeId, NodeManifest, Power,
+    SecretKey, ServiceEvent, Setpoint, Signed,
 };
 use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -52,6 +52,8 @@ pub struct LinkStatus {
     pub peer: NodeId,
     pub is_up: bool,
     pub round_trip: Duration,
+    /// From the newest handshake.
+    pub peer_levels: Option<LevelRange>,
 }
 
 /// After any `handle_*` call, the caller runs [`Node::drive_services`], drains [`Node::poll_transmit`],
@@ -151,6 +153,7 @@ impl Node {
             peer: link.peer.id,
             is_up: link.liveness.is_up(),
             round_trip: link.liveness.get_round_trip(),
+            peer_levels: link.get_peer_levels(),
         };
         self.neighbors.iter().map(build_status).collect()
     }

@@ -4,7 +4,9 @@ use super::pruning::AnnouncementPruning;
 use crate::flood::PeerFloodState;
 use crate::link::{Link, Stream};
 use crate::wire::frame::{Frame, MESSAGE_OVERHEAD};
-use crate::wire::stream::{MAX_STREAM_ACKNOWLEDGEMENT_LENGTH, SEGMENT_OVERHEAD};
+use crate::wire::stream::{
+    MAX_STREAM_ACKNOWLEDGEMENT_LENGTH, SEGMENT_OVERHEAD, Segment, StreamAcknowledgement,
+};
 use nexbridge_push_sum::gather::LinkSets;
 use nexbridge_types::{Channel, Instant};
 use std::collections::VecDeque;
@@ -22,6 +24,8 @@ pub struct Neighbor {
     pub outbox: VecDeque<(Channel, Vec<u8>)>,
     /// Of the channels that this session has used.
     streams: Vec<Stream>,
+    /// The channel and the sequence of the newest segment of an unknown channel, until it is acknowledged.
+    discarded_segment: Option<(Channel, u16)>,
     /// Whether the next `LinkUp` is the first of a session.
     pub is_new_session: bool,
 }
@@ -34,6 +38,7 @@ impl Neighbor {
             pruning: AnnouncementPruning::default(),
             outbox: VecDeque::new(),
             streams: Vec::new(),
+            discarded_segment: None,
             is_new_session: true,
         }
     }
@@ -41,7 +46,12 @@ impl Neighbor {
     pub fn start_session(&mut self) {
         self.flood = PeerFloodState::default();
         self.streams.clear();
+        self.discarded_segment = None;
         self.is_new_session = true;
+    }
+
+    pub fn find_stream_mut(&mut self, channel: Channel) -> Option<&mut Stream> {
+        (self.streams.iter_mut()).find(|stream| stream.channel == channel)
     }
 
     pub fn get_stream_mut(&mut self, channel: Channel) -> &mut Stream {
@@ -54,6 +64,11 @@ impl Neighbor {
             self.streams.len() - 1
         });
         &mut self.streams[index]
+    }
+
+    /// Takes a segment of an unknown channel. Without an acknowledgement, the peer would repeat it forever.
+    pub fn discard_segment(&mut self, segment: Segment) {
+        self.discarded_segment = Some((segment.channel, segment.sequence));
     }
 
     pub fn has_unacknowledged_segments(&self) -> bool {
@@ -85,6 +100,16 @@ impl Neighbor {
             {
                 Frame::StreamAcknowledgement(acknowledgement).encode(output);
             }
+        }
+        if output.len() >= MAX_STREAM_ACKNOWLEDGEMENT_LENGTH
+            && let Some((channel, sequence)) = self.discarded_segment.take()
+        {
+            let acknowledgement = StreamAcknowledgement {
+                channel,
+                next_sequence: sequence.wrapping_add(1),
+                received_bits: Default::default(),
+            };
+            Frame::StreamAcknowledgement(acknowledgement).encode(output);
         }
         while let Some((channel, payload)) = (self.outbox)
             .pop_front_if(|(_, payload)| payload.len() + MESSAGE_OVERHEAD <= output.len())

@@ -6,7 +6,7 @@ use crate::wire::datagram::{Header, Kind, LinkHeader};
 use crate::wire::frame::Frame;
 use crate::wire::setpoint::CompactSetpoint;
 use crate::wire::{DatagramError, MAX_DATAGRAM_LENGTH};
-use nexbridge_types::{Instant, ServiceEvent};
+use nexbridge_types::{Channel, Instant, ServiceEvent};
 use std::net::SocketAddr;
 
 impl Node {
@@ -115,8 +115,16 @@ impl Node {
         let (flood, parameters) = (&mut self.command.flood, &self.manifest.parameters);
         let id = setpoint.get_id();
         let is_new = flood.is_new(id);
-        let accept =
-            |signed| (flood.accept(now, signed, remaining_lifetime_ms, parameters)).is_ok();
+        let accept = |signed| {
+            (flood.accept(
+                now,
+                signed,
+                &setpoint.extension,
+                remaining_lifetime_ms,
+                parameters,
+            ))
+            .is_ok()
+        };
         if is_new && !setpoint.iterate_candidates(parameters).any(accept) {
             self.counters.rejected_setpoints += 1;
             return;
@@ -172,6 +180,15 @@ impl Node {
             }
             Frame::TimeHint(hint) => self.rounds.clock.handle_hint(now, peer, hint),
             Frame::SiteClock(time) => self.rounds.clock.handle_site_clock_time(now, peer, time),
+            Frame::Unknown(frame) => {
+                // The link is up, so the peer would wait for this node until the epoch ends.
+                if let Some(id) = frame.get_epoch_id() {
+                    self.rounds.epochs.decline(link_index, id);
+                }
+            }
+            Frame::Segment(segment) if matches!(segment.channel, Channel::Unknown(_)) => {
+                self.neighbors[link_index].discard_segment(segment)
+            }
             Frame::Message { channel, payload } => {
                 let event = ServiceEvent::Message {
                     peer,
@@ -188,8 +205,8 @@ impl Node {
             }
             Frame::StreamAcknowledgement(acknowledgement) => {
                 let channel = acknowledgement.channel;
-                let stream = self.neighbors[link_index].get_stream_mut(channel);
-                if stream.handle_acknowledgement(acknowledgement) {
+                let stream = self.neighbors[link_index].find_stream_mut(channel);
+                if stream.is_some_and(|stream| stream.handle_acknowledgement(acknowledgement)) {
                     self.events
                         .push_back((Some(channel), ServiceEvent::Drained { peer }));
                 }

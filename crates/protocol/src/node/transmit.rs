@@ -3,10 +3,10 @@
 use super::neighbor::{Neighbor, has_loss_bursts};
 use super::{Direction, Node};
 use crate::link::Wait;
-use crate::wire::MAX_DATAGRAM_LENGTH;
 use crate::wire::datagram::{LinkHeader, MAX_PLAINTEXT_LENGTH};
-use crate::wire::frame::{Frame, MAX_CONTROL_FRAME_LENGTH};
+use crate::wire::frame::{Frame, MAX_TIME_FRAMES_LENGTH};
 use crate::wire::mix::{DiffusionFrame, MeanFrame};
+use crate::wire::{MAX_DATAGRAM_LENGTH, MAX_RECORD_OVERHEAD};
 use nexbridge_push_sum::gather::Expectation;
 use nexbridge_types::{Instant, NodeId};
 use std::net::SocketAddr;
@@ -75,7 +75,7 @@ impl Node {
         {
             return None;
         }
-        if output.len() >= MAX_CONTROL_FRAME_LENGTH
+        if output.len() >= MAX_TIME_FRAMES_LENGTH
             && let Some(hint) = self.rounds.build_time_hint(now)
         {
             Frame::TimeHint(hint).encode(&mut output);
@@ -85,7 +85,7 @@ impl Node {
                 Frame::SiteClock(time).encode(&mut output);
             }
         }
-        if !output.is_empty() && self.command.flood.needs_setpoint() {
+        if output.len() >= MAX_RECORD_OVERHEAD && self.command.flood.needs_setpoint() {
             Frame::SetpointRequest.encode(&mut output);
         }
         if output.len() >= MeanFrame::MAX_LENGTH
@@ -137,7 +137,8 @@ impl Node {
     }
 
     fn write_epoch_frames(&mut self, now: Instant, link_index: usize, output: &mut &mut [u8]) {
-        while output.len() >= MAX_CONTROL_FRAME_LENGTH
+        let max_length = self.rounds.epochs.get_max_frame_length();
+        while output.len() >= max_length
             && let Some(mut frame) = self.rounds.epochs.poll_frame(now, link_index)
         {
             if !has_loss_bursts(now, &self.neighbors) {

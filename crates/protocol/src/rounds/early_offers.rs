@@ -19,13 +19,13 @@ impl EarlyOffers {
             let mut offers =
                 Vec::from_iter(self.0.extract_if(.., |(_, offer)| offer.id == frame.id));
             for (_, offer) in &mut offers {
-                offer.announcement = frame.announcement;
+                offer.announcement = frame.announcement.clone();
             }
             return offers;
         }
         if matches!(frame.message, GatherMessage::State(state) if state.acknowledged_version == 0) {
             self.discard_offer(link_index);
-            self.0.push((link_index, *frame));
+            self.0.push((link_index, frame.clone()));
         }
         Vec::new()
     }

@@ -4,11 +4,10 @@ use super::election::Priority;
 use super::issuer::{FinishedEpoch, Issuer};
 use super::{Context, Rounds};
 use crate::wire::announcement::{Announcement, Basis, Fallback, Rank, Statement};
-use crate::wire::lanes::Gathered;
-use nexbridge_dispatch::LaneUnit;
+use crate::wire::lanes::{Gathered, Layout};
+use nexbridge_dispatch::{LaneUnit, Topic};
 use nexbridge_types::manifest::Finish;
-use nexbridge_types::service::SustainedPeriod;
-use nexbridge_types::{Instant, RoundReport};
+use nexbridge_types::{Instant, RoundReport, SUPPORTED_LEVELS};
 use std::time::Duration;
 
 impl Rounds {
@@ -36,6 +35,8 @@ impl Rounds {
         let latency = self.issuer.latency.limit_latency(duration);
         let stop = context.command.flood.stop;
         let mut statement = Statement {
+            layout: Layout::from_level(SUPPORTED_LEVELS.highest),
+            topic: Topic::select_for_epoch(id.sequence),
             initiator: self.id,
             unit_exponent: LaneUnit::from_parameters(parameters).exponent,
             time,
@@ -162,10 +163,9 @@ impl Rounds {
                 continue;
             };
             epoch.is_collected = true;
-            let unit = epoch.announcement.statement.get_unit();
             let gathered = Gathered::from_lanes(
                 epoch.id.sequence,
-                unit,
+                &epoch.announcement.statement,
                 epoch.basis_site_count,
                 epoch.basis_command,
                 total,
@@ -202,7 +202,6 @@ impl Rounds {
                 gateways: result.gateways,
                 holds_command: finished.has_quorum,
                 commanded_power,
-                sustained_period: SustainedPeriod::from_epoch_sequence(result.sequence),
                 ..result.totals.build_report(target.unwrap_or_default())
             };
             if !(self.issuer).handle_total(

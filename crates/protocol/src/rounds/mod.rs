@@ -33,7 +33,9 @@ use leases::{HeardLease, PendingLease};
 use nexbridge_dispatch::{Offer, OfferRequest};
 use nexbridge_push_sum::gather::GatherMessage;
 use nexbridge_types::manifest::Finish;
-use nexbridge_types::{FleetParameters, Instant, Nameplate, NodeId, Power, RoundReport, SecretKey};
+use nexbridge_types::{
+    FleetParameters, Instant, Nameplate, NodeId, Power, RoundReport, SUPPORTED_LEVELS, SecretKey,
+};
 use open_epoch::OpenEpoch;
 use rand::Rng;
 use std::collections::VecDeque;
@@ -191,7 +193,7 @@ impl Rounds {
         is_request: bool,
     ) {
         self.epochs.handle_confirmation(link_index, frame);
-        let mut frame = *frame;
+        let mut frame = frame.clone();
         let is_offer =
             context.up_links[link_index] && matches!(frame.message, GatherMessage::State(_));
         if let Some(announcement) = frame.announcement.take_if(|_| !is_offer) {
@@ -203,7 +205,7 @@ impl Rounds {
             for (index, offer) in &early_offers {
                 self.epochs.handle_confirmation(*index, offer);
             }
-            if let Some(announcement) = frame.announcement {
+            if let Some(announcement) = frame.announcement.clone() {
                 self.consider_epoch(context, link_index, frame.id, announcement);
             }
             // The first sender becomes the parent, and so sends the next announcements.
@@ -393,13 +395,17 @@ impl Rounds {
                 Some(_) => now,
                 None => started_at + statement.get_duration() + timing.get_lead(),
             },
-            is_permitted: !self.lateness.is_late() && self.clock.get_time(now).is_some(),
+            is_permitted: SUPPORTED_LEVELS.contains(statement.layout.level)
+                && !self.lateness.is_late()
+                && self.clock.get_time(now).is_some(),
         };
         if let Some(controller) = &mut context.command.controller {
             controller.allow_counterflow(!has_slow_links);
             controller.set_ramp_delay(self.lateness.get_ramp_delay());
         }
-        let offer = context.command.build_offer(now, id, request, parameters);
+        let offer = context
+            .command
+            .build_offer(now, statement.topic, request, parameters);
         match parameters.finish {
             Finish::Gather => self.mean.handle_epoch(context, id, &offer),
             Finish::Diffuse => self.advance_diffusion(context),
@@ -428,7 +434,7 @@ impl Rounds {
         };
         let links = (context.get_link_sets)();
         let mut engine = DispatchEpoch::new(
-            input.to_lanes(request.unit),
+            &input.to_lanes(request.unit, statement.layout),
             links,
             is_initiator,
             context.rng,
@@ -439,9 +445,9 @@ impl Rounds {
         }
         let epoch = OpenEpoch {
             id,
-            announcement,
             started_at,
             earliest_started_at: announcement.compute_earliest_start(now),
+            announcement,
             offer,
             basis_site_count: held.map(|held| held.site_count),
             basis_command: input.reservation_term.command,

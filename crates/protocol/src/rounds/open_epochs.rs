@@ -4,7 +4,7 @@ use super::early_offers::EarlyOffers;
 use super::open_epoch::OpenEpoch;
 use super::{EpochTap, EpochTapEvent, SumHistory};
 use crate::wire::announcement::{Announcement, EpochId};
-use crate::wire::frame::EpochFrame;
+use crate::wire::frame::{EPOCH_OVERHEAD, EpochFrame};
 use crate::wire::lanes::EpochSum;
 use nexbridge_push_sum::gather::{Expectation, GatherMessage, LinkSets, Reset};
 use nexbridge_types::{Instant, NodeId};
@@ -210,6 +210,15 @@ impl OpenEpochs {
         }
     }
 
+    /// Returns an upper bound of the encoded length of the next frame for any link.
+    pub fn get_max_frame_length(&self) -> usize {
+        let lengths = self.epochs.iter().map(|OpenEpoch { announcement, .. }| {
+            let lane_count = usize::from(announcement.statement.layout.lane_count);
+            announcement.get_max_length() + size_of::<i32>() * lane_count
+        });
+        EPOCH_OVERHEAD + lengths.max().unwrap_or(0)
+    }
+
     /// Returns the next frame for a link.
     pub fn poll_frame(&mut self, now: Instant, link_index: usize) -> Option<EpochFrame> {
         if let Some(position) =
@@ -238,7 +247,7 @@ impl OpenEpochs {
             announcement: is_announced.then(|| Announcement {
                 age: now - epoch.started_at,
                 max_age: now - epoch.earliest_started_at,
-                ..epoch.announcement
+                ..epoch.announcement.clone()
             }),
             is_recipient_counted: confirmation
                 .is_some_and(|proof| proof.counted_links >> link_index & 1 != 0),

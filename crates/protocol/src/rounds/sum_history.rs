@@ -2,7 +2,7 @@
 
 use super::open_epoch::OpenEpoch;
 use crate::wire::announcement::EpochId;
-use crate::wire::lanes::{DispatchEpoch, EPOCH_LANE_COUNT, EpochSum};
+use crate::wire::lanes::{DispatchEpoch, EpochSum, MAX_LANE_COUNT};
 use nexbridge_dispatch::LaneUnit;
 use nexbridge_push_sum::gather::{LinkTerm, Progress};
 use nexbridge_types::{Instant, NodeId};
@@ -19,7 +19,7 @@ const MAX_SUM_COUNT: usize = 16;
 #[derive(Clone)]
 pub struct SumRecord {
     pub sum: EpochSum,
-    pub terms: Vec<LinkTerm<EPOCH_LANE_COUNT>>,
+    pub terms: Vec<LinkTerm<MAX_LANE_COUNT>>,
 }
 
 #[derive(Clone)]

@@ -5,8 +5,10 @@ use crate::Counters;
 use crate::command::Command;
 use crate::context::Context;
 use crate::wire::announcement::*;
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit};
-use nexbridge_push_sum::gather::LinkSets;
+use crate::wire::frame::{EpochFrame, Frame};
+use crate::wire::lanes::{EPOCH_LANE_COUNT, EpochSum, Layout, MAX_LANE_COUNT};
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Topic};
+use nexbridge_push_sum::gather::{GatherMessage, LinkSets, LinkState, Role};
 use nexbridge_types::*;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
@@ -76,6 +78,7 @@ impl Site {
                 totals: FleetTotals {
                     lanes: [0; LANE_COUNT],
                     unit,
+                    topic: Topic::NONE,
                 },
             },
             start_ms: 600,
@@ -83,6 +86,8 @@ impl Site {
             reservation: Default::default(),
         };
         let statement = Statement {
+            layout: Layout::from_level(Level::FIRST),
+            topic: Topic::NONE,
             manifest_revision: 1,
             is_fleet_active: false,
             stop_sequence: None,
@@ -156,10 +161,12 @@ fn altered_rank_result_unit_latency_or_time_of_a_gateway_is_ignored() {
         let mut site = Site::start();
         site.now += PERIOD;
         let (id, genuine) = site.build_announcement(GATEWAY, 7, 2);
-        let (mut altered_id, mut altered) = (id, genuine);
-        alter(&mut altered_id, &mut altered.statement);
+        let (mut altered_id, mut altered) = (id, genuine.clone());
+        let mut statement = *genuine.statement;
+        alter(&mut altered_id, &mut statement);
+        altered.statement = Encoded::new(statement);
         for secret in [None, Some(&LIAR_SECRET)] {
-            let signed = Announcement::new(altered_id, altered.statement, &site.parameters, secret);
+            let signed = Announcement::new(altered_id, statement, &site.parameters, secret);
             assert!(
                 !site.receive_announcement(altered_id, signed),
                 "alteration {index}"
@@ -209,8 +216,9 @@ fn lease_of_a_site_holds_no_command_and_states_only_what_the_manifest_allows() {
     site.now += PERIOD * 5;
     let (id, genuine) = site.build_announcement(LIAR, 0, 1);
     for (index, alter) in alterations.into_iter().enumerate() {
-        let mut altered = genuine;
-        alter(&mut altered.statement);
+        let mut statement = *genuine.statement;
+        alter(&mut statement);
+        let altered = Announcement::new(id, statement, &site.parameters, None);
         assert!(
             !site.receive_announcement(id, altered),
             "alteration {index}"
@@ -244,5 +252,93 @@ fn false_age_moves_neither_the_time_nor_the_lease_by_more_than_a_period() {
         assert!(site.get_time_error_ms() <= 751);
         let announced_at = site.command.get_newest_lease().unwrap().announced_at;
         assert!(site.now - announced_at <= PERIOD + Duration::from_millis(1));
+    }
+}
+
+/// Returns the gateway's offer in an epoch of a later level, whose statement has a further field.
+fn encode_later_offer(site: &Site, base_level: Level, lane_count: usize) -> Vec<u8> {
+    let (id, known) = site.build_announcement(GATEWAY, 7, 2);
+    let statement = Statement {
+        layout: Layout {
+            level: Level(SUPPORTED_LEVELS.highest.0 + 1),
+            base_level,
+            lane_count: lane_count as u8,
+        },
+        topic: Topic(u32::MAX),
+        ..*known.statement
+    };
+    let statement = Encoded::with_extension(statement, b"further field");
+    let frame = EpochFrame {
+        id,
+        announcement: Some(Announcement::from_encoded(
+            id,
+            statement,
+            &site.parameters,
+            Some(&GATEWAY_SECRET),
+        )),
+        is_recipient_counted: false,
+        message: GatherMessage::State(LinkState {
+            version: 1,
+            acknowledged_version: 0,
+            needs_acknowledgement: false,
+            seed: 5,
+            height: 0,
+            withdrawn_count: 0,
+            role: Role::Neighbor,
+        }),
+    };
+    let mut bytes = Vec::new();
+    Frame::Epoch(frame).encode(&mut bytes);
+    bytes
+}
+
+#[test]
+fn site_forwards_a_field_and_masks_lanes_of_a_later_level() {
+    let mut site = Site::start();
+    site.now += PERIOD;
+    site.rounds.epochs.clear();
+    let bytes = encode_later_offer(&site, Level::FIRST, MAX_LANE_COUNT);
+    let Ok(Frame::Epoch(offer)) = Frame::decode(&mut &bytes[..]) else {
+        panic!("the offer is no epoch frame");
+    };
+    assert!(site.receive_announcement(offer.id, offer.announcement.clone().unwrap()));
+    let forwarded = site.rounds.epochs.poll_frame(site.now, 0).unwrap();
+    let announcement = forwarded.announcement.unwrap();
+    assert_eq!(announcement.statement.get_extension(), b"further field");
+    assert!(announcement.is_valid(offer.id, &site.parameters));
+
+    site.rounds.epochs.handle_frame(0, &offer, false);
+    let report = site.rounds.epochs.poll_frame(site.now, 0).unwrap().message;
+    let GatherMessage::State(LinkState {
+        seed,
+        role: Role::Child(sum),
+        ..
+    }) = report
+    else {
+        panic!("the site reports no sum");
+    };
+    assert!(sum.lanes[EPOCH_LANE_COUNT..].iter().all(|lane| *lane != 0));
+    let input = sum + EpochSum::derive_mask(5, seed, MAX_LANE_COUNT as u8);
+    assert_eq!(input.check, 0);
+    assert!(
+        input.lanes[EPOCH_LANE_COUNT..]
+            .iter()
+            .all(|lane| *lane == 0)
+    );
+}
+
+#[test]
+fn epoch_with_an_unreadable_layout_is_identified_for_a_refusal() {
+    let site = Site::start();
+    for (base_level, lane_count) in [
+        (Level(SUPPORTED_LEVELS.highest.0 + 1), MAX_LANE_COUNT),
+        (Level::FIRST, MAX_LANE_COUNT + 1),
+        (Level::FIRST, EPOCH_LANE_COUNT - 1),
+    ] {
+        let bytes = encode_later_offer(&site, base_level, lane_count);
+        let Ok(Frame::Unknown(frame)) = Frame::decode(&mut &bytes[..]) else {
+            panic!("base_level {base_level} with {lane_count} lanes is not unknown");
+        };
+        assert_eq!(frame.get_epoch_id().unwrap().sequence, 2);
     }
 }

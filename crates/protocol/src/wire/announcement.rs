@@ -1,20 +1,25 @@
 //! The announcement of an epoch, and the lease that it carries.
 
 use super::DatagramError;
+use super::lanes::Layout;
+use super::record::{decode_value, encode_value};
 use crate::fleet_clock::{TimeHint, TimeSource};
 use bytes::BufMut;
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, LeaseTiming, Reservation};
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, LeaseTiming, Reservation, Topic};
 use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
-use nexbridge_types::signed::{Signable, Signature};
+use nexbridge_types::signed::{Signature, is_valid_signature, sign_bytes};
 use nexbridge_types::{
-    FleetParameters, FleetTime, GatewaySet, Instant, NodeId, Power, SecretKey, Signed,
+    Encoded, FleetParameters, FleetTime, GatewaySet, Instant, NodeId, Power, SecretKey,
 };
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
 
-/// Upper bound of the encoded length.
-pub const MAX_ANNOUNCEMENT_LENGTH: usize = 185 + 4 * LANE_COUNT;
+/// Frozen. With it and with the most lanes, an epoch frame still fits a datagram.
+pub const MAX_STATEMENT_LENGTH: usize = 768;
+/// The encoded length of an announcement without that of its statement.
+const ANNOUNCEMENT_OVERHEAD: usize = 71;
+const SIGNATURE_DOMAIN: &[u8] = b"nexbridge announcement v2\0";
 
 /// Identifies one node's term as initiator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -97,6 +102,9 @@ pub enum Fallback {
 /// What an initiator states. No other node changes it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Statement {
+    /// It stays the first field, because it tells a node whether it can read the others.
+    pub layout: Layout,
+    pub topic: Topic,
     pub initiator: NodeId,
     pub unit_exponent: u8,
     /// The fleet time at the start of the epoch. Only a gateway states one.
@@ -120,21 +128,11 @@ pub struct Statement {
     pub basis: Basis,
 }
 
-#[derive(Serialize)]
-struct SignedContent {
-    fleet_id: [u8; 16],
-    id: EpochId,
-    statement: Statement,
-}
-
-impl Signable for SignedContent {
-    const DOMAIN: &'static str = "nexbridge announcement v1\0";
-}
-
 /// What a node needs in order to join an epoch.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Announcement {
-    pub statement: Statement,
+    /// A node verifies and forwards the bytes that the initiator has encoded.
+    pub statement: Encoded<Statement>,
     /// Only a gateway signs.
     pub signature: Option<Signature>,
     /// Time since the start of the epoch. The receiver adds the transit time.
@@ -222,14 +220,24 @@ impl Announcement {
         parameters: &FleetParameters,
         secret: Option<&SecretKey>,
     ) -> Self {
-        let content = SignedContent {
-            fleet_id: parameters.fleet_id,
-            id,
-            statement,
-        };
+        Self::from_encoded(id, Encoded::new(statement), parameters, secret)
+    }
+
+    pub fn from_encoded(
+        id: EpochId,
+        statement: Encoded<Statement>,
+        parameters: &FleetParameters,
+        secret: Option<&SecretKey>,
+    ) -> Self {
+        let length = statement.get_bytes().len();
+        assert!(
+            length <= MAX_STATEMENT_LENGTH,
+            "a statement of {length} bytes is too long"
+        );
         Self {
+            signature: secret
+                .map(|secret| sign_bytes(&build_signed_bytes(id, &statement, parameters), secret)),
             statement,
-            signature: secret.map(|secret| Signed::new(content, secret).signature),
             age: Duration::ZERO,
             max_age: Duration::ZERO,
         }
@@ -238,7 +246,7 @@ impl Announcement {
     /// Whether a gateway of the manifest has signed the announcement of the epoch `id`, or else it claims
     /// nothing that takes a gateway and nothing that the manifest rules out.
     pub(crate) fn is_valid(&self, id: EpochId, parameters: &FleetParameters) -> bool {
-        let statement = self.statement;
+        let statement = &self.statement;
         let result = statement.get_lease().map(|lease| lease.result);
         if !id.rank.is_gateway_term() {
             let unit = LaneUnit::from_parameters(parameters);
@@ -251,13 +259,13 @@ impl Announcement {
         }
         let index = statement.initiator.get_gateway_index();
         let key = index.and_then(|index| parameters.get_gateway_key(index));
-        let value = SignedContent {
-            fleet_id: parameters.fleet_id,
-            id,
-            statement,
-        };
-        (self.signature.zip(key))
-            .is_some_and(|(signature, key)| Signed { value, signature }.is_signed_by(&key))
+        (self.signature.zip(key)).is_some_and(|(signature, key)| {
+            is_valid_signature(
+                build_signed_bytes(id, statement, parameters),
+                signature,
+                &key,
+            )
+        })
     }
 
     /// Returns a lower bound of the start of the epoch, for an announcement that arrives `now`.
@@ -278,34 +286,64 @@ impl Announcement {
         }
     }
 
-    pub(super) fn encode(&self, output: &mut impl BufMut) {
-        let mut buffer = [0; MAX_ANNOUNCEMENT_LENGTH];
-        let bytes = postcard::to_slice(self, &mut buffer);
-        output.put_slice(bytes.expect("MAX_ANNOUNCEMENT_LENGTH bounds every field"));
+    /// Returns an upper bound of the encoded length.
+    pub(crate) fn get_max_length(&self) -> usize {
+        ANNOUNCEMENT_OVERHEAD + self.statement.get_bytes().len()
     }
 
-    pub(super) fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
-        let (announcement, rest) =
-            postcard::take_from_bytes(input).map_err(|_| DatagramError::Malformed)?;
-        *input = rest;
-        Ok(announcement)
+    pub(super) fn encode(&self, output: &mut impl BufMut) {
+        encode_value(self, output);
     }
+
+    /// Returns `None` if this release cannot read its layout.
+    pub(super) fn decode(input: &mut &[u8]) -> Result<Option<Self>, DatagramError> {
+        let mut statement_bytes: &[u8] = decode_value(&mut &**input)?;
+        if statement_bytes.len() > MAX_STATEMENT_LENGTH {
+            return Err(DatagramError::Malformed);
+        }
+        let layout: Layout = decode_value(&mut statement_bytes)?;
+        layout
+            .is_readable()
+            .then(|| decode_value(input))
+            .transpose()
+    }
+}
+
+fn build_signed_bytes(
+    id: EpochId,
+    statement: &Encoded<Statement>,
+    parameters: &FleetParameters,
+) -> Vec<u8> {
+    let [rank, sequence] = [id.rank.0, id.sequence].map(u32::to_le_bytes);
+    [
+        SIGNATURE_DOMAIN,
+        &parameters.fleet_id,
+        &rank,
+        &sequence,
+        statement.get_bytes(),
+    ]
+    .concat()
 }
 
 /// The length of a variable-length integer would show a wiretap the magnitude of each total.
 mod fixed_length_totals {
     use super::*;
+    use serde::de::Error;
     use serde::{Deserializer, Serializer};
 
     pub fn serialize<S: Serializer>(totals: &FleetTotals, output: S) -> Result<S::Ok, S::Error> {
-        (totals.unit.exponent, totals.lanes.map(i32::to_le_bytes)).serialize(output)
+        let words = totals.lanes.map(i32::to_le_bytes);
+        (totals.unit.exponent, totals.topic, words.as_flattened()).serialize(output)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<FleetTotals, D::Error> {
-        let (exponent, lanes) = <(u8, [[u8; 4]; LANE_COUNT])>::deserialize(input)?;
+        let (exponent, topic, bytes) = <(u8, Topic, &[u8])>::deserialize(input)?;
+        let words: &[[u8; 4]; LANE_COUNT] = (bytes.as_chunks().0.first_chunk())
+            .ok_or_else(|| D::Error::invalid_length(bytes.len(), &"LANE_COUNT lanes"))?;
         Ok(FleetTotals {
-            lanes: lanes.map(i32::from_le_bytes),
+            lanes: words.map(i32::from_le_bytes),
             unit: LaneUnit { exponent },
+            topic,
         })
     }
 }

@@ -1,9 +1,14 @@
 //! The frames that follow the link header. No frame's length depends on a private value.
+//!
+//! A node skips a frame with an unknown tag, and any bytes after the fields that it knows.
 
 use super::DatagramError;
-use super::announcement::{Announcement, EpochId, MAX_ANNOUNCEMENT_LENGTH, Rank};
-use super::lanes::{self, EpochMessage};
+use super::announcement::{Announcement, EpochId, Rank};
+use super::lanes::EpochMessage;
 use super::mix::{DiffusionFrame, MeanFrame};
+use super::record::{
+    MAX_RECORD_OVERHEAD, decode_record, decode_value, encode_record, encode_value,
+};
 use super::setpoint::CompactSetpoint;
 use super::stream::{Segment, StreamAcknowledgement};
 use crate::TimeHint;
@@ -11,7 +16,6 @@ use bytes::{Buf, BufMut};
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 use nexbridge_types::signed::Signature;
 use nexbridge_types::{Channel, FleetTime, Setpoint, Signed};
-use serde::{Deserialize, Serialize};
 
 const EPOCH_TAG: u8 = 0x00;
 const ANNOUNCEMENT_FLAG: u8 = 0x01;
@@ -27,10 +31,11 @@ const SITE_CLOCK_TAG: u8 = 0x11;
 const MEAN_TAG: u8 = 0x20;
 const DIFFUSION_TAG: u8 = 0x21;
 
-/// Upper bound of the length of any frame other than a service message.
-pub const MAX_CONTROL_FRAME_LENGTH: usize =
-    MAX_ANNOUNCEMENT_LENGTH + 40 + 4 * lanes::EPOCH_LANE_COUNT;
-pub const MESSAGE_OVERHEAD: usize = 4;
+/// Upper bound of the length of an epoch frame without its announcement and its lanes.
+pub const EPOCH_OVERHEAD: usize = MAX_RECORD_OVERHEAD + 42;
+/// Upper bound of the length of a time hint and a site clock together.
+pub const MAX_TIME_FRAMES_LENGTH: usize = 32;
+pub const MESSAGE_OVERHEAD: usize = MAX_RECORD_OVERHEAD + 1;
 
 /// Orders setpoints. The signature's prefix breaks a tie between two operators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,7 +59,7 @@ impl From<&Signed<Setpoint>> for SetpointId {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct EpochFrame {
     pub id: EpochId,
     pub announcement: Option<Announcement>,
@@ -63,10 +68,6 @@ pub struct EpochFrame {
     pub message: EpochMessage,
 }
 
-#[expect(
-    clippy::large_enum_variant,
-    reason = "most frames are of epochs, and none is stored"
-)]
 pub enum Frame<'a> {
     Epoch(EpochFrame),
     Setpoint {
@@ -89,6 +90,20 @@ pub enum Frame<'a> {
     SiteClock(FleetTime),
     Mean(MeanFrame),
     Diffusion(DiffusionFrame),
+    /// A frame of a later release, or of an epoch whose layout this release cannot read.
+    Unknown(UnknownFrame<'a>),
+}
+
+pub struct UnknownFrame<'a> {
+    pub tag: u8,
+    pub body: &'a [u8],
+}
+
+impl UnknownFrame<'_> {
+    /// Returns the id of its epoch, if it is an epoch frame.
+    pub fn get_epoch_id(&self) -> Option<EpochId> {
+        (decode_epoch_id(&mut &*self.body).ok()).filter(|_| is_epoch_tag(self.tag))
+    }
 }
 
 impl<'a> Frame<'a> {
@@ -97,108 +112,125 @@ impl<'a> Frame<'a> {
             Self::Epoch(frame) => {
                 let flags = (u8::from(frame.announcement.is_some()) * ANNOUNCEMENT_FLAG)
                     | (u8::from(frame.is_recipient_counted) * COUNTED_FLAG);
-                output.put_u8(EPOCH_TAG | flags);
-                output.put_u32_le(frame.id.rank.0);
-                output.put_u32_le(frame.id.sequence);
-                if let Some(announcement) = &frame.announcement {
-                    announcement.encode(output);
-                }
-                encode_value(&frame.message, output);
+                encode_record(EPOCH_TAG | flags, output, |body| {
+                    body.put_u32_le(frame.id.rank.0);
+                    body.put_u32_le(frame.id.sequence);
+                    if let Some(announcement) = &frame.announcement {
+                        announcement.encode(body);
+                    }
+                    encode_value(&frame.message, body);
+                });
             }
             Self::Setpoint {
                 setpoint,
                 remaining_lifetime_ms,
-            } => {
-                output.put_u8(SETPOINT_TAG);
-                output.put_u32_le(*remaining_lifetime_ms);
-                encode_value(setpoint, output);
-            }
+            } => encode_record(SETPOINT_TAG, output, |body| {
+                body.put_u32_le(*remaining_lifetime_ms);
+                encode_value(setpoint, body);
+            }),
             Self::SetpointAcknowledgement(id) => {
-                output.put_u8(SETPOINT_ACKNOWLEDGEMENT_TAG);
-                output.put_u64_le(id.sequence);
-                output.put_u32_le(id.signature_prefix);
+                encode_record(SETPOINT_ACKNOWLEDGEMENT_TAG, output, |body| {
+                    body.put_u64_le(id.sequence);
+                    body.put_u32_le(id.signature_prefix);
+                });
             }
-            Self::SetpointRequest => output.put_u8(SETPOINT_REQUEST_TAG),
-            Self::Message { channel, payload } => {
-                output.put_u8(MESSAGE_TAG);
-                output.put_u8(*channel as u8);
-                output.put_u16_le(payload.len() as u16);
-                output.put_slice(payload);
-            }
-            Self::Mean(frame) => frame.encode(MEAN_TAG, output),
-            Self::Diffusion(frame) => frame.encode(DIFFUSION_TAG, output),
-            Self::TimeHint(hint) => encode_tagged(TIME_HINT_TAG, hint, output),
-            Self::SiteClock(time) => encode_tagged(SITE_CLOCK_TAG, time, output),
-            Self::Segment(segment) => encode_tagged(SEGMENT_TAG, segment, output),
+            Self::SetpointRequest => encode_record(SETPOINT_REQUEST_TAG, output, |_| {}),
+            Self::Message { channel, payload } => encode_record(MESSAGE_TAG, output, |body| {
+                encode_value(channel, body);
+                body.put_slice(payload);
+            }),
+            Self::Segment(segment) => encode_record(SEGMENT_TAG, output, |body| {
+                encode_value(&(segment.channel, segment.sequence), body);
+                body.put_slice(segment.bytes);
+            }),
             Self::StreamAcknowledgement(acknowledgement) => {
-                encode_tagged(STREAM_ACKNOWLEDGEMENT_TAG, acknowledgement, output)
+                encode_record(STREAM_ACKNOWLEDGEMENT_TAG, output, |body| {
+                    encode_value(acknowledgement, body)
+                });
+            }
+            Self::TimeHint(hint) => {
+                encode_record(TIME_HINT_TAG, output, |body| encode_value(hint, body))
+            }
+            Self::SiteClock(time) => {
+                encode_record(SITE_CLOCK_TAG, output, |body| encode_value(time, body))
+            }
+            Self::Mean(frame) => encode_record(MEAN_TAG, output, |body| frame.encode(body)),
+            Self::Diffusion(frame) => {
+                encode_record(DIFFUSION_TAG, output, |body| frame.encode(body))
+            }
+            Self::Unknown(frame) => {
+                encode_record(frame.tag, output, |body| body.put_slice(frame.body))
             }
         }
     }
 
     /// Consumes one frame.
     pub fn decode(input: &mut &'a [u8]) -> Result<Self, DatagramError> {
-        match input.try_get_u8()? {
-            tag if tag & !(ANNOUNCEMENT_FLAG | COUNTED_FLAG) == EPOCH_TAG => {
-                let id = EpochId {
-                    rank: Rank(input.try_get_u32_le()?),
-                    sequence: input.try_get_u32_le()?,
-                };
-                let announcement = (tag & ANNOUNCEMENT_FLAG != 0)
-                    .then(|| Announcement::decode(input))
-                    .transpose()?;
-                Ok(Self::Epoch(EpochFrame {
-                    id,
-                    announcement,
-                    is_recipient_counted: tag & COUNTED_FLAG != 0,
-                    message: decode_value(input)?,
-                }))
-            }
-            SETPOINT_TAG => {
-                let remaining_lifetime_ms = input.try_get_u32_le()?;
-                let setpoint = decode_value(input)?;
-                Ok(Self::Setpoint {
-                    setpoint,
-                    remaining_lifetime_ms,
-                })
-            }
-            SETPOINT_ACKNOWLEDGEMENT_TAG => Ok(Self::SetpointAcknowledgement(SetpointId {
-                sequence: input.try_get_u64_le()?,
-                signature_prefix: input.try_get_u32_le()?,
-            })),
-            SETPOINT_REQUEST_TAG => Ok(Self::SetpointRequest),
-            MESSAGE_TAG => {
-                let channel = decode_value(input)?;
-                let length = usize::from(input.try_get_u16_le()?);
-                match input.split_off(..length) {
-                    Some(payload) if length <= MAX_MESSAGE_LENGTH => {
-                        Ok(Self::Message { channel, payload })
-                    }
-                    _ => Err(DatagramError::Malformed),
-                }
-            }
-            MEAN_TAG => MeanFrame::decode(input).map(Self::Mean),
-            DIFFUSION_TAG => DiffusionFrame::decode(input).map(Self::Diffusion),
-            SEGMENT_TAG => decode_value(input).map(Self::Segment),
-            SITE_CLOCK_TAG => Ok(Self::SiteClock(decode_value(input)?)),
-            TIME_HINT_TAG => decode_value(input).map(Self::TimeHint),
-            STREAM_ACKNOWLEDGEMENT_TAG => decode_value(input).map(Self::StreamAcknowledgement),
-            _ => Err(DatagramError::Malformed),
-        }
+        let (tag, mut body) = decode_record(input)?;
+        let unknown = Self::Unknown(UnknownFrame { tag, body });
+        let body = &mut body;
+        Ok(match tag {
+            _ if is_epoch_tag(tag) => decode_epoch_frame(tag, body)?.map_or(unknown, Self::Epoch),
+            SETPOINT_TAG => Self::Setpoint {
+                remaining_lifetime_ms: body.try_get_u32_le()?,
+                setpoint: CompactSetpoint::decode(body)?,
+            },
+            SETPOINT_ACKNOWLEDGEMENT_TAG => Self::SetpointAcknowledgement(SetpointId {
+                sequence: body.try_get_u64_le()?,
+                signature_prefix: body.try_get_u32_le()?,
+            }),
+            SETPOINT_REQUEST_TAG => Self::SetpointRequest,
+            MESSAGE_TAG => Self::Message {
+                channel: decode_value(body)?,
+                payload: check_payload_length(body)?,
+            },
+            SEGMENT_TAG => Self::Segment(Segment {
+                channel: decode_value(body)?,
+                sequence: decode_value(body)?,
+                bytes: check_payload_length(body)?,
+            }),
+            STREAM_ACKNOWLEDGEMENT_TAG => Self::StreamAcknowledgement(decode_value(body)?),
+            TIME_HINT_TAG => Self::TimeHint(decode_value(body)?),
+            SITE_CLOCK_TAG => Self::SiteClock(decode_value(body)?),
+            MEAN_TAG => Self::Mean(MeanFrame::decode(body)?),
+            DIFFUSION_TAG => Self::Diffusion(DiffusionFrame::decode(body)?),
+            _ => unknown,
+        })
     }
 }
 
-fn encode_tagged(tag: u8, value: &impl Serialize, output: &mut impl BufMut) {
-    output.put_u8(tag);
-    encode_value(value, output);
+fn is_epoch_tag(tag: u8) -> bool {
+    tag & !(ANNOUNCEMENT_FLAG | COUNTED_FLAG) == EPOCH_TAG
 }
 
-fn encode_value(value: &impl Serialize, output: &mut impl BufMut) {
-    postcard::to_io(value, output.writer()).expect("the frame fits the output");
+fn decode_epoch_id(body: &mut &[u8]) -> Result<EpochId, DatagramError> {
+    Ok(EpochId {
+        rank: Rank(body.try_get_u32_le()?),
+        sequence: body.try_get_u32_le()?,
+    })
 }
 
-fn decode_value<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, DatagramError> {
-    let value;
-    (value, *input) = postcard::take_from_bytes(input).map_err(|_| DatagramError::Malformed)?;
-    Ok(value)
+/// Returns `None` if this release cannot read the layout of its announcement.
+fn decode_epoch_frame(tag: u8, body: &mut &[u8]) -> Result<Option<EpochFrame>, DatagramError> {
+    let id = decode_epoch_id(body)?;
+    let mut announcement = None;
+    if tag & ANNOUNCEMENT_FLAG != 0 {
+        announcement = Announcement::decode(body)?;
+        if announcement.is_none() {
+            return Ok(None);
+        }
+    }
+    Ok(Some(EpochFrame {
+        id,
+        announcement,
+        is_recipient_counted: tag & COUNTED_FLAG != 0,
+        message: decode_value(body)?,
+    }))
+}
+
+fn check_payload_length(payload: &[u8]) -> Result<&[u8], DatagramError> {
+    if payload.len() > MAX_MESSAGE_LENGTH {
+        return Err(DatagramError::Malformed);
+    }
+    Ok(payload)
 }

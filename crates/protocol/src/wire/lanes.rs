@@ -1,31 +1,74 @@
 //! The push-sum lanes of a dispatch epoch, and their conversion to fleet totals.
 
-use super::announcement::EpochResult;
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Offer, Reservation};
+use super::announcement::{EpochResult, Statement};
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Offer, Reservation, define_lanes};
 use nexbridge_push_sum::gather::{Gather, GatherMessage, Sum};
-use nexbridge_types::{GatewaySet, NodeId, Power};
+use nexbridge_types::{GatewaySet, Level, NodeId, Power, SUPPORTED_LEVELS};
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Gateway `g<i>` contributes 2^`i`. The upper 16 bits count the sites that withhold a part of their
-/// assignment.
-pub const GATEWAY_LANE: usize = LANE_COUNT;
-/// Counts the sites that know that the epoch's basis counts them, and still follow its term's leases.
-const BASIS_LANE: usize = LANE_COUNT + 1;
-const MEMBERSHIP_LANE: usize = LANE_COUNT + 2;
-/// The age of the epoch when the site joined it.
-const AGE_LANE: usize = LANE_COUNT + 3;
-/// Counts the sites that deliver nothing under the leases of the basis's term, as after a restart.
-const IDLE_LANE: usize = LANE_COUNT + 4;
-/// Their sums are the power that the newest lease assigns to the sites that the epoch omits, and its two limits.
-const RESERVATION_LANES: [usize; 3] = [LANE_COUNT + 5, LANE_COUNT + 6, LANE_COUNT + 7];
-pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 8;
+define_lanes! {
+    first = LANE_COUNT;
+    /// Gateway `g<i>` contributes 2^`i`. The upper 16 bits count the sites that withhold a part of their
+    /// assignment.
+    pub GATEWAY_LANE;
+    /// Counts the sites that know that the epoch's basis counts them, and still follow its term's leases.
+    BASIS_LANE;
+    MEMBERSHIP_LANE;
+    /// The age of the epoch when the site joined it.
+    AGE_LANE;
+    /// Counts the sites that deliver nothing under the leases of the basis's term, as after a restart.
+    IDLE_LANE;
+    /// Their sums are the power that the newest lease assigns to the sites that the epoch omits, and its two limits.
+    RESERVATION_LANES[3];
+    end = pub EPOCH_LANE_COUNT
+}
+
+/// The most lanes that a node sums, including those that it does not know. With the check lane, a mask then takes
+/// four blocks of BLAKE3 output.
+pub const MAX_LANE_COUNT: usize = 62;
+const _: () = assert!(EPOCH_LANE_COUNT <= MAX_LANE_COUNT);
 
 /// The sum of the ages of 500,000 sites then fits the lane.
 const AGE_UNIT: Duration = Duration::from_millis(10);
 
-pub type DispatchEpoch = Gather<EPOCH_LANE_COUNT>;
-pub type EpochSum = Sum<EPOCH_LANE_COUNT>;
+pub type DispatchEpoch = Gather<MAX_LANE_COUNT>;
+pub type EpochSum = Sum<MAX_LANE_COUNT>;
 pub type EpochMessage = GatherMessage<EpochSum>;
+
+/// The frozen start of a statement, which selects its other fields and the lanes of its epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub level: Level,
+    /// The lowest level to whose fields and lanes `level` only appends. A node with at least that level joins the
+    /// epoch, and adds zero to the lanes that it does not know.
+    pub base_level: Level,
+    pub lane_count: u8,
+}
+
+impl Layout {
+    /// `level` must be one of the `SUPPORTED_LEVELS`.
+    pub fn from_level(level: Level) -> Self {
+        assert!(
+            SUPPORTED_LEVELS.contains(level),
+            "level {level} has no layout"
+        );
+        Self {
+            level,
+            base_level: Level::FIRST,
+            lane_count: EPOCH_LANE_COUNT as u8,
+        }
+    }
+
+    pub(super) fn is_readable(self) -> bool {
+        if SUPPORTED_LEVELS.contains(self.level) {
+            return self == Self::from_level(self.level);
+        }
+        let newest = Self::from_level(SUPPORTED_LEVELS.highest);
+        (self.base_level..self.level).contains(&newest.level)
+            && (newest.lane_count..=MAX_LANE_COUNT as u8).contains(&self.lane_count)
+    }
+}
 
 /// One node's input to an epoch.
 pub(crate) struct Input {
@@ -40,8 +83,8 @@ pub(crate) struct Input {
 }
 
 impl Input {
-    pub fn to_lanes(&self, unit: LaneUnit) -> [i32; EPOCH_LANE_COUNT] {
-        let mut lanes = [0; EPOCH_LANE_COUNT];
+    pub fn to_lanes(&self, unit: LaneUnit, layout: Layout) -> Vec<i32> {
+        let mut lanes = vec![0; layout.lane_count.into()];
         lanes[..LANE_COUNT].copy_from_slice(&self.offer.lanes);
         lanes[GATEWAY_LANE] = i32::from(GatewaySet::from_iter([self.id]).0)
             + (i32::from(self.is_withholding) << u16::BITS);
@@ -72,14 +115,16 @@ pub(crate) struct Gathered {
 impl Gathered {
     pub fn from_lanes(
         sequence: u32,
-        unit: LaneUnit,
+        statement: &Statement,
         basis_site_count: Option<u32>,
         basis_command: Power,
-        lanes: [i32; EPOCH_LANE_COUNT],
+        lanes: [i32; MAX_LANE_COUNT],
     ) -> Self {
+        let unit = statement.get_unit();
         let totals = FleetTotals {
             lanes: std::array::from_fn(|lane| lanes[lane]),
             unit,
+            topic: statement.topic,
         };
         let [power, lowest_power, highest_power] =
             RESERVATION_LANES.map(|lane| Power(unit.decode(lanes[lane])));

@@ -1,6 +1,7 @@
 //! The frame of ratio consensus.
 
 use super::DatagramError;
+use super::record::MAX_RECORD_OVERHEAD;
 use bytes::{Buf, BufMut};
 use nexbridge_dispatch::ratio_lanes::{DIFFUSED_LANE_COUNT, MEAN_LANE_COUNT};
 use nexbridge_push_sum::mixing::MixMessage;
@@ -61,11 +62,10 @@ pub enum MixBody<const N: usize> {
 }
 
 impl<const N: usize> MixFrame<N> {
-    /// Includes the frame's tag.
-    pub const MAX_LENGTH: usize = 7 + 4 * N;
+    /// Includes the frame's tag and length.
+    pub const MAX_LENGTH: usize = MAX_RECORD_OVERHEAD + 6 + 4 * N;
 
-    pub(super) fn encode(&self, tag: u8, output: &mut impl BufMut) {
-        output.put_u8(tag);
+    pub(super) fn encode(&self, output: &mut impl BufMut) {
         output.put_u32_le(self.instance_id);
         let code = match self.body {
             MixBody::Message(MixMessage::Reset) => RESET_CODE,

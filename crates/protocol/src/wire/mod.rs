@@ -5,12 +5,19 @@ pub mod datagram;
 pub mod frame;
 pub mod lanes;
 pub mod mix;
+pub mod parameters;
+mod record;
 pub mod setpoint;
 pub mod stream;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use record::MAX_RECORD_OVERHEAD;
 
 /// Fits the minimum IPv6 MTU of 1,280 bytes.
 pub const MAX_DATAGRAM_LENGTH: usize = 1232;
-pub const WIRE_VERSION: u8 = 3;
+/// Frozen. Releases differ by their protocol levels instead.
+pub const WIRE_VERSION: u8 = 4;
 
 /// Why a datagram was dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

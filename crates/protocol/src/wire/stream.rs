@@ -1,11 +1,12 @@
 //! The frames of a reliable stream.
 
+use super::record::MAX_RECORD_OVERHEAD;
 use nexbridge_types::Channel;
 use serde::{Deserialize, Serialize};
 
 /// Upper bound of the length of a segment's frame without its `bytes`.
-pub const SEGMENT_OVERHEAD: usize = 7;
-pub const MAX_STREAM_ACKNOWLEDGEMENT_LENGTH: usize = 157;
+pub const SEGMENT_OVERHEAD: usize = MAX_RECORD_OVERHEAD + 4;
+pub const MAX_STREAM_ACKNOWLEDGEMENT_LENGTH: usize = MAX_RECORD_OVERHEAD + 156;
 /// The segments that an acknowledgement covers. A loss takes up to three round trips to repair, in
 /// which the sender continues with full windows.
 pub const MAX_SEQUENCE_SPAN: usize = 1024;

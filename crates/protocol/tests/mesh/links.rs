@@ -294,3 +294,15 @@ fn sealed_message_reaches_only_the_neighbor_whose_handshakes_fail_and_at_a_limit
         assert_eq!(inbox.0, vec![(sender, payload.clone()); expected_count]);
     }
 }
+
+#[test]
+fn stream_of_an_unknown_channel_is_acknowledged_and_discarded() {
+    let mut network = Network::start(build_ring_manifest(4, 1));
+    let (peer, payload) = (NodeId(1), vec![7; 20_000]);
+    network.hosts[0].observer.channel = Some(Channel::Unknown(200));
+    network.hosts[0].observer.output = Some(ServiceOutput::SendReliable { peer, payload });
+    network.run_for(3.0);
+    assert_eq!(network.hosts[0].observer.drained_count, 1);
+    assert!(network.hosts[1].observer.payloads.is_empty());
+    assert_eq!(network.hosts[1].node.get_counters().malformed_datagrams, 0);
+}

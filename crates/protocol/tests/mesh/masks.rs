@@ -40,7 +40,7 @@ fn start_observed_network() -> (Network, Receiver<Observation>) {
                             continue;
                         };
                         let is_unmasked = |seed: &u64| {
-                            let report = sum + Sum::derive_mask(*seed, state.seed);
+                            let report = sum + Sum::derive_mask(*seed, state.seed, sum.lane_count);
                             report.check == 0
                                 && report.lanes[nexbridge_dispatch::SITE_COUNT_LANE] == 1
                         };

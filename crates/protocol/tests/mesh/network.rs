@@ -18,6 +18,8 @@ pub const SITE_RATING: Power = Power(1_000_000);
 
 #[derive(Default)]
 pub struct Observer {
+    /// Replaces the settlement channel.
+    pub channel: Option<Channel>,
     pub round: Option<RoundReport>,
     pub link_down_count: usize,
     pub new_session_count: usize,
@@ -28,7 +30,7 @@ pub struct Observer {
 
 impl Service for Observer {
     fn get_channel(&self) -> Option<Channel> {
-        Some(Channel::Settlement)
+        self.channel.or(Some(Channel::Settlement))
     }
 
     fn handle_event(&mut self, _now: Instant, event: &ServiceEvent) {

@@ -68,8 +68,8 @@ impl<const N: usize> Link<N> {
         self.acknowledged_version > 0
     }
 
-    pub fn derive_mask(&self) -> Option<Sum<N>> {
-        Some(Sum::derive_mask(self.seed, self.peer?.seed))
+    pub fn derive_mask(&self, lane_count: u8) -> Option<Sum<N>> {
+        Some(Sum::derive_mask(self.seed, self.peer?.seed, lane_count))
     }
 
     pub fn mark_changed(&mut self) {

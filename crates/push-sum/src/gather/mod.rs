@@ -68,7 +68,7 @@ pub struct LinkSets {
 /// unfinished. In an island, heights would otherwise count to infinity.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Gather<const N: usize, const MAX_RISE_COUNT: u8 = 16> {
-    input: [i32; N],
+    input: Sum<N>,
     links: Vec<Link<N>>,
     live_links: u64,
     is_initiator: bool,
@@ -83,8 +83,9 @@ pub struct Gather<const N: usize, const MAX_RISE_COUNT: u8 = 16> {
 }
 
 impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
-    /// A node other than the initiator must be given the offer that makes it join before it is polled.
-    pub fn new(input: [i32; N], links: LinkSets, is_initiator: bool, rng: &mut impl Rng) -> Self {
+    /// A node other than the initiator must be given the offer that makes it join before it is polled. The
+    /// `input` of every node must have the same number of lanes, at most `N`.
+    pub fn new(input: &[i32], links: LinkSets, is_initiator: bool, rng: &mut impl Rng) -> Self {
         assert!(links.link_count <= 64, "a node has at most 64 links");
         let build_link = |index| {
             Link::new(
@@ -94,7 +95,7 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
             )
         };
         let mut gather = Self {
-            input,
+            input: Sum::from_input(input),
             links: (0..links.link_count).map(build_link).collect(),
             live_links: links.live,
             is_initiator,
@@ -331,9 +332,8 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
             .clone()
             .all(|link| link.is_ready(self.get_height()));
         (is_complete && (self.is_initiator || self.parent.is_some())).then(|| {
-            let masks = counted_links.filter_map(Link::derive_mask);
-            (masks.chain(self.iterate_child_sums()))
-                .fold(Sum::from_input(self.input), |sum, term| sum + term)
+            let masks = counted_links.filter_map(|link| link.derive_mask(self.input.lane_count));
+            (masks.chain(self.iterate_child_sums())).fold(self.input, |sum, term| sum + term)
         })
     }
 }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use nexbridge_battery::ChargeOffset;
 use nexbridge_battery_simulator::{BatteryModel, commission_site};
 use nexbridge_dispatch::{
-    Controller, FleetTotals, LaneUnit, Lease, LeaseTiming, Offer, OfferRequest,
+    Controller, FleetTotals, LaneUnit, Lease, LeaseTiming, Offer, OfferRequest, Topic,
 };
 use nexbridge_scenario::{Scenario, Site};
 use nexbridge_types::{GatewaySet, Instant, Power, SecretKey};
@@ -90,6 +90,7 @@ impl SiteState {
             timing: TIMING,
             is_interrupted: true,
             totals: FleetTotals {
+                topic: Topic::NONE,
                 lanes: command.lanes,
                 unit: self.unit,
             },

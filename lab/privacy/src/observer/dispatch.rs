@@ -8,7 +8,7 @@
 
 use super::{PRIOR_PERCENT, Target};
 use nexbridge_protocol::Direction;
-use nexbridge_protocol::lanes::EPOCH_LANE_COUNT;
+use nexbridge_protocol::lanes::EpochSum;
 use nexbridge_protocol::wire::announcement::EpochId;
 use nexbridge_protocol::wire::frame::EpochFrame;
 use nexbridge_push_sum::gather::{GatherMessage, Role, Sum};
@@ -25,8 +25,6 @@ const LANE_MODULUS: f64 = (1u64 << 32) as f64;
 
 const TRACKED_EPOCH_COUNT: usize = 16;
 
-type Lanes = Sum<EPOCH_LANE_COUNT>;
-
 #[derive(Default)]
 struct LaneMeans {
     count: f64,
@@ -36,7 +34,7 @@ struct LaneMeans {
 }
 
 impl LaneMeans {
-    fn add_lanes(&mut self, sum: Lanes, transform: impl Fn(f64) -> f64) {
+    fn add_lanes(&mut self, sum: EpochSum, transform: impl Fn(f64) -> f64) {
         let get_lane = |lane: usize| transform(sum.lanes[lane].into());
         self.count += 1.0;
         self.capacity_wh += get_lane(CAPACITY_LANE);
@@ -65,7 +63,7 @@ struct WindowStatistics {
 struct TrackedEpoch {
     id: EpochId,
     own_seed: u64,
-    report: Option<Lanes>,
+    report: Option<EpochSum>,
 }
 
 pub struct DispatchObserver {
@@ -104,7 +102,7 @@ impl DispatchObserver {
             return None;
         };
         let epoch = self.epochs.iter_mut().find(|epoch| epoch.id == frame.id)?;
-        let mut report = sum + Sum::derive_mask(epoch.own_seed, state.seed);
+        let mut report = sum + Sum::derive_mask(epoch.own_seed, state.seed, sum.lane_count);
         let capacity_wh = self.target.nameplate.capacity.0;
         // The check lane is zero only if no other link carries masks out of the subtree.
         if report.check == 0 {

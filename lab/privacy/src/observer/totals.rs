@@ -58,7 +58,7 @@ impl TotalsObserver {
     /// Returns the index and the offset level of a site, if the totals in `frame` differ from the
     /// previous ones by exactly its capacity.
     pub fn handle_frame(&mut self, time_s: f64, frame: &EpochFrame) -> Option<(usize, f64)> {
-        let result = frame.announcement?.statement.get_lease()?.result;
+        let result = frame.announcement.as_ref()?.statement.get_lease()?.result;
         let totals = Totals {
             id: (frame.id.rank.0, result.sequence),
             time_s,

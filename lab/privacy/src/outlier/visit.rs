@@ -204,7 +204,8 @@ fn drain_samples(simulation: &mut Simulation, observer: NodeId) -> Vec<Sample> {
                 {
                     let sample = Sample {
                         time_s,
-                        period: SustainedPeriod::from_epoch_sequence(lease.result.sequence),
+                        period: (lease.result.totals.topic.get_sustained_period())
+                            .expect("every epoch sums a sustained period"),
                         totals: lease.result.totals,
                         report: lease.result.totals.build_report(Power::ZERO),
                     };

@@ -12,7 +12,11 @@ use std::ops::Range;
 const DATA_HEADER_LENGTH: usize = HEADER_LENGTH + COUNTER_LENGTH;
 const MAC_LENGTH: usize = 16;
 const MESSAGE_ID_RANGE: Range<usize> = HEADER_LENGTH..HEADER_LENGTH + 8;
-const ECHO_RANGE: Range<usize> = HEADER_LENGTH + 56..HEADER_LENGTH + 64;
+
+fn get_echo_range(datagram: &[u8]) -> Range<usize> {
+    let end = datagram.len() - MAC_LENGTH;
+    end - MESSAGE_ID_RANGE.len()..end
+}
 
 /// The initiating end's datagram, the one that was forwarded, and the two states.
 type Handshake = (Vec<u8>, Vec<u8>, [HandshakeState; 2]);
@@ -60,8 +64,9 @@ impl Proxy {
             .mul_clamped(self.secrets[1].derive_link_secret());
         let key_material = [&shared_secret.as_bytes()[..], &self.fleet_id].concat();
         let key = blake3::derive_key("nexbridge v1 handshake mac", &key_material);
-        let mac = blake3::keyed_hash(&key, &output[..ECHO_RANGE.end]);
-        output[ECHO_RANGE.end..].copy_from_slice(&mac.as_bytes()[..MAC_LENGTH]);
+        let mac_offset = get_echo_range(&output).end;
+        let mac = blake3::keyed_hash(&key, &output[..mac_offset]);
+        output[mac_offset..].copy_from_slice(&mac.as_bytes()[..MAC_LENGTH]);
         Some(output)
     }
 
@@ -69,15 +74,16 @@ impl Proxy {
     fn translate_echo(&self, sender: usize, reply: &[u8]) -> Option<Vec<u8>> {
         let (original, forwarded, _) = self.handshakes[1 - sender].as_ref()?;
         let mut output = reply.to_vec();
-        output[ECHO_RANGE].copy_from_slice(&original[MESSAGE_ID_RANGE]);
-        (reply[ECHO_RANGE] == forwarded[MESSAGE_ID_RANGE]).then_some(output)
+        output[get_echo_range(reply)].copy_from_slice(&original[MESSAGE_ID_RANGE]);
+        (reply[get_echo_range(reply)] == forwarded[MESSAGE_ID_RANGE]).then_some(output)
     }
 
     fn forward_initiation(&mut self, sender: usize, datagram: &[u8]) -> Option<Vec<u8>> {
         if let Some((input, output, _)) = &self.handshakes[sender]
             && input[MESSAGE_ID_RANGE] == datagram[MESSAGE_ID_RANGE]
         {
-            return Some([&output[..ECHO_RANGE.start], &datagram[ECHO_RANGE.start..]].concat());
+            let echo_offset = get_echo_range(datagram).start;
+            return Some([&output[..echo_offset], &datagram[echo_offset..]].concat());
         }
         let mut states = [0, 1].map(|end| self.build_state(end, end != sender));
         let output = self.forward_handshake(sender, datagram, &mut states)?;
@@ -107,10 +113,11 @@ impl Proxy {
         datagram: &[u8],
         states: &mut [HandshakeState; 2],
     ) -> Option<Vec<u8>> {
-        let (mut incarnation, mut output) = ([0; 8], datagram.to_vec());
-        let message = &datagram[HEADER_LENGTH..ECHO_RANGE.start];
-        (states[sender].read_message(message, &mut incarnation)).ok()?;
-        (states[1 - sender].write_message(&incarnation, &mut output[HEADER_LENGTH..])).unwrap();
+        let (mut payload, mut output) = ([0; MAX_DATAGRAM_LENGTH], datagram.to_vec());
+        let message = &datagram[HEADER_LENGTH..get_echo_range(datagram).start];
+        let length = (states[sender].read_message(message, &mut payload)).ok()?;
+        (states[1 - sender].write_message(&payload[..length], &mut output[HEADER_LENGTH..]))
+            .unwrap();
         Some(output)
     }
 

@@ -29,7 +29,7 @@ pub const SETPOINT_PERIOD_S: usize = 10;
 /// Standard deviation of a site's error in the start time of the epochs.
 const START_TIME_DEVIATION_S: f64 = 0.004;
 /// Every epoch sums this sustainable power.
-const STATUS_SEQUENCE: u32 = SustainedPeriod::Discharge15Minutes as u32;
+const STATUS_PERIOD: SustainedPeriod = SustainedPeriod::Discharge15Minutes;
 /// Idle time before the first setpoint.
 const STARTUP_S: usize = 30;
 
@@ -117,6 +117,7 @@ impl Fleet {
             timing,
             measurement: Measurement::new(parameters),
             totals: FleetTotals {
+                topic: STATUS_PERIOD.into(),
                 lanes: [0; LANE_COUNT],
                 unit: LaneUnit { exponent: 6 },
             },
@@ -151,6 +152,7 @@ impl Fleet {
         let result = is_due.then(|| self.open_results.pop_front()).flatten();
         self.totals = result.map_or(self.totals, |result| result.totals);
         let mut sum = FleetTotals {
+            topic: STATUS_PERIOD.into(),
             lanes: [0; LANE_COUNT],
             ..self.totals
         };
@@ -313,8 +315,7 @@ impl Site {
                 holds_command: true,
                 reservation: Default::default(),
             };
-            self.controller
-                .handle_status_totals(STATUS_SEQUENCE, &totals);
+            self.controller.handle_status_totals(&totals);
             self.controller.handle_lease(now, lease);
         }
         let request = OfferRequest {
@@ -329,7 +330,7 @@ impl Site {
         } else {
             Offer::EMPTY
         };
-        (self.controller).write_status_lanes(now, &mut offer, sum.unit, STATUS_SEQUENCE, 1);
+        (self.controller).write_status_lanes(now, &mut offer, sum.unit, STATUS_PERIOD.into(), 1);
         for (total, lane) in sum.lanes.iter_mut().zip(offer.lanes) {
             *total = total.wrapping_add(lane);
         }

@@ -18,7 +18,7 @@ fn compute_figure_w(
     let report = RoundReport {
         sustainable_power: Power(sustainable_w as i64),
         continuous_power: Power(continuous_w),
-        sustained_period: SustainedPeriod::Discharge15Minutes,
+        sustained_period: Some(SustainedPeriod::Discharge15Minutes),
         available_discharge: Power(SITE_RATING_W * i64::from(in_service_count)),
         in_service_capacity: Energy(SITE_CAPACITY_WH * i64::from(in_service_count)),
         ..view.round.as_ref().unwrap().report
