@@ -3,10 +3,10 @@
 use crate::FleetDirectory;
 use crate::change::Change;
 use crate::files::{read_manifest, read_secret_key, write_manifest, write_node_manifest};
-use crate::update::{MAX_UPDATE_LENGTH, ManifestUpdate, UPDATE, UpdateLog};
+use crate::update::{MAX_UPDATE_LENGTH, ManifestUpdate, UpdateLog, encode_update};
 use anyhow::{Context, Result, ensure};
 use nexbridge_types::manifest::RevisionRecord;
-use nexbridge_types::{FleetTime, Manifest, NodeId, SecretKey, Signed};
+use nexbridge_types::{FleetTime, Manifest, NodeId, SUPPORTED_LEVELS, SecretKey, Signed};
 use rayon::prelude::*;
 use std::fs::File;
 use std::ops::RangeInclusive;
@@ -43,6 +43,7 @@ fn replay_updates(directory: &FleetDirectory, manifest: &mut Manifest) -> Result
     let log_path = get_log_path(directory);
     let mut log = UpdateLog::new(log_path.clone(), manifest.parameters.authority_key);
     while let Some(update) = log.replay_next()? {
+        let update = update.into_update(&manifest.parameters);
         let revision = update.parameters.revision;
         if revision > file_revision {
             update.apply_to_manifest(manifest);
@@ -74,6 +75,12 @@ impl Authority {
         );
         let file_revision = manifest.parameters.revision;
         let log = replay_updates(directory, &mut manifest)?;
+        ensure!(
+            !manifest.parameters.is_release_outdated(),
+            "the fleet has protocol level {}, but this release supports only up to level {}; install a newer one",
+            manifest.parameters.protocol_level,
+            SUPPORTED_LEVELS.highest
+        );
         ensure!(
             log.revision >= file_revision,
             "the manifest has revision {file_revision}, but {} ends at revision {}; copy the missing \
@@ -112,8 +119,8 @@ impl Authority {
             time,
             kind: change.get_kind(),
         });
-        let update = ManifestUpdate::compute_difference(&self.manifest, &next, self.log.digest);
-        let content = UPDATE.encode(&Signed::new(update.clone(), &self.secret));
+        let update = ManifestUpdate::compute_difference(&self.manifest, &next);
+        let content = encode_update(&update, self.log.digest, &self.secret);
         ensure!(
             content.len() <= MAX_UPDATE_LENGTH,
             "the update has {} bytes, more than the limit of {MAX_UPDATE_LENGTH}",
@@ -139,7 +146,7 @@ impl Authority {
         };
         for revision in (published_revision + 1..=self.log.revision).filter(is_misdated) {
             let update = self.log.verify_update(&self.log.read_update(revision)?)?;
-            if !update.removed_operator_keys.is_empty() {
+            if (update.body).is_some_and(|body| !body.removed_operator_keys.is_empty()) {
                 return Ok(true);
             }
         }

@@ -74,6 +74,7 @@ pub fn build_manifest(
         throughput_price_micros_per_kwh: settings.throughput_price_micros_per_kwh,
         finish: settings.finish,
         epoch_period_ms: settings.epoch_period_ms,
+        protocol_level: nexbridge_types::SUPPORTED_LEVELS.highest,
         ..FleetParameters::default()
     };
     update_totals(&mut parameters, &members, &links);

@@ -1,10 +1,10 @@
 //! Key and manifest files. Each starts with the line `nexbridge <kind> v<version>`.
 
 use crate::validate::{validate_manifest, validate_node_manifest};
-use crate::{version_1, version_2};
+use crate::{version_1, version_2, version_3};
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::signed::Signable;
+use nexbridge_types::signed::{Signable, Signature, is_valid_signature};
 use nexbridge_types::{FleetParameters, Manifest, NodeManifest, SecretKey, Signed};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -29,12 +29,12 @@ const SECRET_KEY: Format = Format {
 };
 const MANIFEST: Format = Format {
     kind: "fleet manifest",
-    version: 3,
+    version: 4,
     max_length: 1 << 30,
 };
 pub(crate) const NODE_MANIFEST: Format = Format {
     kind: "node manifest",
-    version: 2,
+    version: 3,
     max_length: 1 << 16,
 };
 
@@ -48,40 +48,26 @@ impl Format {
             .expect("encoding into a Vec is infallible")
     }
 
-    /// Decodes a signed document of any version, and verifies it with the key that `select_key` returns.
-    pub fn decode_signed<Version1, Version2, New>(
-        &self,
-        content: &[u8],
-        select_key: impl Fn(&New) -> SignerKey,
-    ) -> Result<Signed<New>>
-    where
-        Version1: DeserializeOwned + Signable + Clone + Into<New>,
-        Version2: DeserializeOwned + Signable + Clone + Into<New>,
-        New: DeserializeOwned + Signable,
-    {
-        match self.parse_header(content)? {
-            (version, body) if version == self.version => {
-                let signed: Signed<New> = self.decode_body(body)?;
-                verify_authority(&signed, &select_key(&signed.value))?;
-                Ok(signed)
-            }
-            (1, body) => self.convert_signed::<Version1, New>(body, select_key),
-            (_, body) => self.convert_signed::<Version2, New>(body, select_key),
-        }
-    }
-
-    fn convert_signed<Old: DeserializeOwned + Signable + Clone + Into<New>, New>(
+    /// Decodes a signed document whose layout is `Stored`, and verifies its bytes with the key that `select_key` returns.
+    pub fn decode_signed<Stored: DeserializeOwned + Signable + Into<T>, T>(
         &self,
         body: &[u8],
-        select_key: impl Fn(&New) -> SignerKey,
-    ) -> Result<Signed<New>> {
-        let old: Signed<Old> = self.decode_body(body)?;
-        let value = old.value.clone().into();
-        verify_authority(&old, &select_key(&value))?;
-        Ok(Signed {
-            value,
-            signature: old.signature,
-        })
+        select_key: impl Fn(&T) -> SignerKey,
+    ) -> Result<Signed<T>> {
+        let Signed::<Stored> { value, signature } = self.decode_body(body)?;
+        let value = value.into();
+        let key = select_key(&value);
+        let value_bytes = &body[..body.len() - Signature::BYTE_SIZE];
+        ensure!(
+            is_valid_signature(
+                [Stored::DOMAIN.as_bytes(), value_bytes].concat(),
+                signature,
+                &key
+            ),
+            "the signature does not match the authority key {}",
+            hex::encode(key.0)
+        );
+        Ok(Signed { value, signature })
     }
 
     fn decode_body<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T> {
@@ -96,7 +82,7 @@ impl Format {
     }
 
     /// Returns the version and the content after the header.
-    fn parse_header<'a>(&self, content: &'a [u8]) -> Result<(u32, &'a [u8])> {
+    pub fn parse_header<'a>(&self, content: &'a [u8]) -> Result<(u32, &'a [u8])> {
         let expected_kind = self.kind;
         let mut parts = content.splitn(2, |byte| *byte == b'\n');
         let (kind, version) = (parts.next().and_then(|line| str::from_utf8(line).ok()))
@@ -182,11 +168,13 @@ pub(crate) fn create_secret_key_file(path: &Path, secret: &SecretKey) -> Result<
 /// The signature of an older file covers its version's encoding, not the returned value.
 pub fn read_manifest(path: &Path) -> Result<Signed<Manifest>> {
     MANIFEST.read_file(path, |content| {
-        let manifest = MANIFEST
-            .decode_signed::<version_1::Manifest, version_2::Manifest, Manifest>(
-                content,
-                |manifest| manifest.parameters.authority_key,
-            )?;
+        let select_key = |manifest: &Manifest| manifest.parameters.authority_key;
+        let manifest = match MANIFEST.parse_header(content)? {
+            (1, body) => MANIFEST.decode_signed::<version_1::Manifest, _>(body, select_key),
+            (2, body) => MANIFEST.decode_signed::<version_2::Manifest, _>(body, select_key),
+            (3, body) => MANIFEST.decode_signed::<version_3::Manifest, _>(body, select_key),
+            (_, body) => MANIFEST.decode_signed::<Manifest, _>(body, select_key),
+        }?;
         validate_manifest(&manifest.value)?;
         Ok(manifest)
     })
@@ -198,6 +186,9 @@ pub fn read_fleet_parameters(path: &Path) -> Result<FleetParameters> {
     MANIFEST.read_file(path, |content| {
         let parameters = match MANIFEST.parse_header(content)? {
             (1, body) => postcard::from_bytes::<version_1::FleetParameters>(body).map(Into::into),
+            (2 | 3, body) => {
+                postcard::from_bytes::<version_2::FleetParameters>(body).map(Into::into)
+            }
             (_, body) => postcard::from_bytes(body),
         };
         parameters.context("it is truncated or corrupt")
@@ -205,14 +196,19 @@ pub fn read_fleet_parameters(path: &Path) -> Result<FleetParameters> {
 }
 
 /// Checks the signature against the manifest's own authority key, and validates the structure.
-/// The signature of a version 1 file covers that version's encoding, not the returned value.
+/// The signature of an older file covers its version's encoding, not the returned value.
 pub fn read_node_manifest(path: &Path) -> Result<Signed<NodeManifest>> {
     NODE_MANIFEST.read_file(path, |content| {
-        let manifest = NODE_MANIFEST
-            .decode_signed::<version_1::NodeManifest, NodeManifest, NodeManifest>(
-                content,
-                |manifest| manifest.parameters.authority_key,
-            )?;
+        let select_key = |manifest: &NodeManifest| manifest.parameters.authority_key;
+        let manifest = match NODE_MANIFEST.parse_header(content)? {
+            (1, body) => {
+                NODE_MANIFEST.decode_signed::<version_1::NodeManifest, _>(body, select_key)
+            }
+            (2, body) => {
+                NODE_MANIFEST.decode_signed::<version_2::NodeManifest, _>(body, select_key)
+            }
+            (_, body) => NODE_MANIFEST.decode_signed::<NodeManifest, _>(body, select_key),
+        }?;
         validate_node_manifest(&manifest.value)?;
         Ok(manifest)
     })
@@ -224,15 +220,6 @@ pub fn write_manifest(path: &Path, manifest: &Signed<Manifest>) -> Result<()> {
 
 pub fn write_node_manifest(path: &Path, manifest: &Signed<NodeManifest>) -> Result<()> {
     replace_file(path, &NODE_MANIFEST.encode(manifest))
-}
-
-fn verify_authority<T: Signable>(signed: &Signed<T>, key: &SignerKey) -> Result<()> {
-    ensure!(
-        signed.is_signed_by(key),
-        "the signature does not match the authority key {}",
-        hex::encode(key.0)
-    );
-    Ok(())
 }
 
 /// Creates or replaces a world-readable file atomically and durably.

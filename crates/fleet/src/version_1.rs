@@ -1,6 +1,7 @@
 //! The layouts of version 1 manifests and updates. Their signatures cover these encodings, so no
 //! field may change.
 
+use crate::update::VerifiedUpdate;
 use nexbridge_types as current;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::Finish;
@@ -15,7 +16,7 @@ pub fn is_version_1(parameters: &current::FleetParameters) -> bool {
     parameters.gateway_keys.is_empty()
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct FleetParameters {
     fleet_id: [u8; 16],
     revision: u64,
@@ -33,7 +34,7 @@ pub(crate) struct FleetParameters {
     epoch_period_ms: u32,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Member {
     id: NodeId,
     keys: PublicKeys,
@@ -41,7 +42,7 @@ pub(crate) struct Member {
     nameplate: Nameplate,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
     parameters: FleetParameters,
     members: Vec<Member>,
@@ -50,21 +51,21 @@ pub(crate) struct Manifest {
     former_members: Vec<(Member, u64)>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct NodeManifest {
     parameters: FleetParameters,
     member: Member,
     neighbors: Vec<Member>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct ManifestUpdate {
-    pub parameters: FleetParameters,
-    pub previous_digest: [u8; 32],
-    pub members: Vec<Member>,
-    pub removed_members: Vec<NodeId>,
-    pub added_links: Vec<(NodeId, NodeId)>,
-    pub removed_links: Vec<(NodeId, NodeId)>,
+    parameters: FleetParameters,
+    previous_digest: [u8; 32],
+    members: Vec<Member>,
+    removed_members: Vec<NodeId>,
+    added_links: Vec<(NodeId, NodeId)>,
+    removed_links: Vec<(NodeId, NodeId)>,
 }
 
 impl Signable for Manifest {
@@ -132,5 +133,19 @@ impl From<NodeManifest> for current::NodeManifest {
             member: old.member.into(),
             neighbors: old.neighbors.into_iter().map(Into::into).collect(),
         }
+    }
+}
+
+impl From<ManifestUpdate> for VerifiedUpdate {
+    fn from(old: ManifestUpdate) -> Self {
+        let update = crate::update::ManifestUpdate {
+            parameters: old.parameters.into(),
+            members: old.members.into_iter().map(Into::into).collect(),
+            removed_members: old.removed_members,
+            added_links: old.added_links,
+            removed_links: old.removed_links,
+            ..Default::default()
+        };
+        Self::new(update, old.previous_digest)
     }
 }

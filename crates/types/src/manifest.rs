@@ -2,7 +2,9 @@
 
 use crate::keys::SignerKey;
 use crate::signed::Signable;
-use crate::{Energy, FleetTime, GatewaySet, Nameplate, NodeId, Power, PublicKeys};
+use crate::{
+    Energy, FleetTime, GatewaySet, Level, Nameplate, NodeId, Power, PublicKeys, SUPPORTED_LEVELS,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -79,6 +81,8 @@ pub struct FleetParameters {
     pub finish: Finish,
     /// Period of the dispatch epochs. A shorter one recovers sooner and costs more CPU and traffic.
     pub epoch_period_ms: u32,
+    /// It only rises. A node whose release does not support it is *outdated*.
+    pub protocol_level: Level,
 }
 
 pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 750;
@@ -86,6 +90,16 @@ pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 750;
 pub const MAX_PRICE_MICROS_PER_KWH: i64 = 1_000_000_000_000;
 
 impl FleetParameters {
+    /// Whether this release lacks the fleet's protocol level.
+    pub fn is_release_outdated(&self) -> bool {
+        self.protocol_level > SUPPORTED_LEVELS.highest
+    }
+
+    /// Returns the level that this release states in what it initiates.
+    pub fn get_active_level(&self) -> Level {
+        (self.protocol_level).clamp(SUPPORTED_LEVELS.lowest, SUPPORTED_LEVELS.highest)
+    }
+
     pub fn get_epoch_period(&self) -> Duration {
         (self.finish).stretch_epoch_period(Duration::from_millis(self.epoch_period_ms.into()))
     }
@@ -240,11 +254,11 @@ impl NodeManifest {
 }
 
 impl Signable for Manifest {
-    const DOMAIN: &'static str = "nexbridge manifest v3\0";
+    const DOMAIN: &'static str = "nexbridge manifest v4\0";
 }
 
 impl Signable for NodeManifest {
-    const DOMAIN: &'static str = "nexbridge node manifest v2\0";
+    const DOMAIN: &'static str = "nexbridge node manifest v3\0";
 }
 
 impl Manifest {

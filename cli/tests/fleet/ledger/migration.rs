@@ -18,10 +18,10 @@ const FIXTURE_FIRST_PORT: u16 = 31_400;
 const RESTART_TIME_S: f64 = 1_799_438_400.0;
 const TARIFF: f64 = 0.1;
 
-/// Gives the upgraded fleet free ports, and the clocks of the fixture's day.
-fn adapt_to_this_host(fleet: &TestFleet) {
+/// Moves the ports from `first_port` on to free ones, and sets the clocks to `restart_time_s`.
+pub fn adapt_to_this_host(fleet: &TestFleet, first_port: u16, restart_time_s: f64) {
     let move_port = |address: &mut SocketAddr| {
-        address.set_port(address.port() - FIXTURE_FIRST_PORT + fleet.first_port);
+        address.set_port(address.port() - first_port + fleet.first_port);
     };
     let directory = fleet.get_directory();
     let authority = read_secret_key(&directory.get_authority_key_path()).unwrap();
@@ -42,7 +42,7 @@ fn adapt_to_this_host(fleet: &TestFleet) {
     .unwrap();
 
     let offset_path = fleet.get_path("clock-offset").display().to_string();
-    let offset_s = RESTART_TIME_S - UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let offset_s = restart_time_s - UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
     fs::write(&offset_path, offset_s.to_string()).unwrap();
     fleet.edit_plan(|plan| {
         for (name, entry) in &mut plan.processes {
@@ -67,9 +67,9 @@ fn adapt_to_this_host(fleet: &TestFleet) {
 
 #[test]
 fn migrated_fleet_bills_every_metered_watt_hour_once() {
-    let fleet = TestFleet::extract_release_0_1_0();
+    let fleet = TestFleet::extract_release("0.1.0");
     fleet.run("fleet upgrade --throughput-price-per-kwh 0");
-    adapt_to_this_host(&fleet);
+    adapt_to_this_host(&fleet, FIXTURE_FIRST_PORT, RESTART_TIME_S);
     // Site 4 returns late, after the others have migrated.
     let mut late_entry = None;
     fleet.edit_plan(|plan| late_entry = plan.processes.remove("4"));
@@ -160,9 +160,9 @@ fn assert_close_follows_meters(fleet: &TestFleet) {
 /// The opening receipt follows the backup, so the first receipt bills the energy since then again.
 #[test]
 fn restored_site_regains_its_records_of_release_0_1_0() {
-    let fleet = TestFleet::extract_release_0_1_0();
+    let fleet = TestFleet::extract_release("0.1.0");
     fleet.run("fleet upgrade --throughput-price-per-kwh 0");
-    adapt_to_this_host(&fleet);
+    adapt_to_this_host(&fleet, FIXTURE_FIRST_PORT, RESTART_TIME_S);
     fleet.run("site restore --data fleet/data/1 backup-1");
     fleet.run("fleet up");
     fleet.wait_for_new_interval(&[1]);
@@ -177,9 +177,9 @@ fn restored_site_regains_its_records_of_release_0_1_0() {
 /// Site 2 has changed its key under that release.
 #[test]
 fn emptied_site_regains_its_records_of_release_0_1_0() {
-    let fleet = TestFleet::extract_release_0_1_0();
+    let fleet = TestFleet::extract_release("0.1.0");
     fleet.run("fleet upgrade --throughput-price-per-kwh 0");
-    adapt_to_this_host(&fleet);
+    adapt_to_this_host(&fleet, FIXTURE_FIRST_PORT, RESTART_TIME_S);
     fleet.run("fleet up");
     fleet.wait_for_new_interval(&SITES);
     fleet.run("fleet down");

@@ -4,6 +4,7 @@ mod close;
 mod migration;
 mod recovery;
 mod release_0_1_0;
+mod release_0_3_0;
 mod verify;
 
 use crate::harness::{TestFleet, wait_until};
@@ -187,15 +188,15 @@ impl TestFleet {
     }
 
     /// See `tests/fixtures/README.md`.
-    fn extract_release_0_1_0() -> Self {
+    fn extract_release(version: &str) -> Self {
         let fleet = Self::create_empty();
-        let archive = concat!(
-            env!("CARGO_MANIFEST_DIR"),
-            "/../tests/fixtures/release-0.1.0.tar.gz"
+        let archive = format!(
+            "{}/../tests/fixtures/release-{version}.tar.gz",
+            env!("CARGO_MANIFEST_DIR")
         );
         let mut command = Command::new("tar");
         command
-            .args(["-xzf", archive, "-C"])
+            .args(["-xzf", &archive, "-C"])
             .arg(fleet.get_path(""));
         assert!(command.status().unwrap().success());
         fleet

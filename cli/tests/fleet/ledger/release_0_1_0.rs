@@ -20,7 +20,7 @@ pub fn assert_output(fleet: &TestFleet, arguments: &str, expected_path: &str) {
 
 #[test]
 fn exports_statements_and_signatures_are_unchanged() {
-    let fleet = TestFleet::extract_release_0_1_0();
+    let fleet = TestFleet::extract_release("0.1.0");
     for site in 0..5 {
         let data = format!("--data fleet/data/{site}");
         for content in ["months", "intervals", "records"] {
@@ -57,7 +57,7 @@ fn exports_statements_and_signatures_are_unchanged() {
 
 #[test]
 fn verify_names_altered_and_missing_records_of_an_export() {
-    let fleet = TestFleet::extract_release_0_1_0();
+    let fleet = TestFleet::extract_release("0.1.0");
     let export = fs::read_to_string(fleet.get_path("expected/0-records.csv")).unwrap();
     let verify_export = |export: &str, expected_code| {
         fs::write(fleet.get_path("0.csv"), export).unwrap();
@@ -94,7 +94,7 @@ fn verify_names_altered_and_missing_records_of_an_export() {
 
 #[test]
 fn close_pays_each_member_its_own_total_whoever_is_missing() {
-    let fleet = TestFleet::extract_release_0_1_0();
+    let fleet = TestFleet::extract_release("0.1.0");
     let expected = fs::read_to_string(fleet.get_path("expected/close.csv")).unwrap();
     let expected: Vec<_> = expected.lines().collect();
     assert_contains(&fleet.run(&format!("{CLOSE} statements")), &expected);
@@ -111,7 +111,7 @@ fn close_pays_each_member_its_own_total_whoever_is_missing() {
 
 #[test]
 fn sign_refuses_a_wrong_key_and_a_flipped_bit() {
-    let fleet = TestFleet::extract_release_0_1_0();
+    let fleet = TestFleet::extract_release("0.1.0");
     let sign = "ledger sign --data fleet/data/0 --month 2027-01 --key fleet/keys";
     fleet.assert_refused(&format!("{sign}/1.key"), "the key is not the one");
     let path = fleet.get_path("fleet/data/0/ledger.sqlite");
@@ -137,7 +137,7 @@ fn sign_refuses_a_wrong_key_and_a_flipped_bit() {
 /// Site 3 has no write-ahead log, and site 4 has one without its index.
 #[test]
 fn verify_reads_directories_that_it_cannot_write() {
-    let fleet = TestFleet::extract_release_0_1_0();
+    let fleet = TestFleet::extract_release("0.1.0");
     fs::remove_file(fleet.get_path("fleet/data/4/ledger.sqlite-shm")).unwrap();
     let root = fleet.get_path("");
     let set_modes = |mode| {

@@ -30,7 +30,7 @@ fn random_changes_keep_the_mesh_healthy_and_every_excerpt_equal_to_the_manifest(
             };
             let context = format!("seed {seed}, step {step}");
             let expected = change.derive_manifest(&manifest).expect(&context);
-            let update = ManifestUpdate::compute_difference(&manifest, &expected, [0; 32]);
+            let update = ManifestUpdate::compute_difference(&manifest, &expected);
             for mut excerpt in manifest.build_node_manifests() {
                 update.apply_to_excerpt(&mut excerpt);
                 match expected.build_node_manifest(excerpt.member.id) {
@@ -139,7 +139,7 @@ fn update_length_does_not_depend_on_the_site_count() {
         let new = Change::Add(generate_member(NodeId(50_000)))
             .derive_manifest(&old)
             .unwrap();
-        postcard::to_stdvec(&ManifestUpdate::compute_difference(&old, &new, [0; 32]))
+        postcard::to_stdvec(&ManifestUpdate::compute_difference(&old, &new))
             .unwrap()
             .len()
     };

@@ -34,10 +34,10 @@ fn manifest_of_another_kind_or_version_is_identified() {
         read_node_manifest(&directory.get_manifest_path()),
         "has type `fleet manifest`",
     );
-    fs::write(&path, "nexbridge node manifest v3\n").unwrap();
+    fs::write(&path, "nexbridge node manifest v4\n").unwrap();
     assert_error(
         read_node_manifest(&path),
-        "format version 3, but this program reads up to version 2",
+        "format version 4, but this program reads up to version 3",
     );
 }
 

@@ -1,30 +1,16 @@
 //! The difference between two consecutive revisions of a manifest.
 
-use crate::files::Format;
 use crate::topology::list_link_peers;
-use crate::version_1;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::{FormerMember, RevisionRecord};
-use nexbridge_types::signed::Signable;
 use nexbridge_types::{FleetParameters, Manifest, Member, NodeId, NodeManifest};
 use serde::{Deserialize, Serialize};
 
-/// Limit of an encoded, signed update in bytes.
-pub const MAX_UPDATE_LENGTH: usize = 1 << 16;
-
-pub(crate) const UPDATE: Format = Format {
-    kind: "manifest update",
-    version: 3,
-    max_length: MAX_UPDATE_LENGTH as u64,
-};
-
 /// Its size depends on the change only, not on the size of the fleet.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestUpdate {
     /// The parameters of the new revision.
     pub parameters: FleetParameters,
-    /// BLAKE3 hash of the previous encoded update, or zero in the first update.
-    pub previous_digest: [u8; 32],
     /// New and changed members, and both ends of every added link.
     pub members: Vec<Member>,
     pub removed_members: Vec<NodeId>,
@@ -37,28 +23,9 @@ pub struct ManifestUpdate {
     pub removed_operator_keys: Vec<SignerKey>,
 }
 
-impl Signable for ManifestUpdate {
-    const DOMAIN: &'static str = "nexbridge manifest update v3\0";
-}
-
-impl From<version_1::ManifestUpdate> for ManifestUpdate {
-    fn from(old: version_1::ManifestUpdate) -> Self {
-        Self {
-            parameters: old.parameters.into(),
-            previous_digest: old.previous_digest,
-            members: old.members.into_iter().map(Into::into).collect(),
-            removed_members: old.removed_members,
-            added_links: old.added_links,
-            removed_links: old.removed_links,
-            record: None,
-            removed_operator_keys: Vec::new(),
-        }
-    }
-}
-
 impl ManifestUpdate {
     /// Returns the update from `old` to `new`. It ignores `new.former_members`.
-    pub fn compute_difference(old: &Manifest, new: &Manifest, previous_digest: [u8; 32]) -> Self {
+    pub fn compute_difference(old: &Manifest, new: &Manifest) -> Self {
         let subtract_links = |from: &Manifest, other: &Manifest| -> Vec<_> {
             let links = from.links.iter().copied();
             links
@@ -72,7 +39,6 @@ impl ManifestUpdate {
         };
         Self {
             parameters: new.parameters.clone(),
-            previous_digest,
             members: new.members.iter().filter(is_included).cloned().collect(),
             removed_members: (old.members.iter().map(|member| member.id))
                 .filter(|id| new.find_member(*id).is_none())

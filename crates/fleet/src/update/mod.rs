@@ -4,6 +4,7 @@
 //! fetches missing ones from its neighbors, and applies each to its own excerpt.
 
 mod delta;
+mod envelope;
 mod key_tracker;
 mod message;
 mod replicator;
@@ -13,10 +14,11 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-pub use delta::{MAX_UPDATE_LENGTH, ManifestUpdate};
+pub use delta::ManifestUpdate;
+pub use envelope::MAX_UPDATE_LENGTH;
 pub use replicator::HANDOVER_TIMEOUT;
 pub use service::ManifestService;
 pub use store::{ManifestStore, read_stored_updates};
 
-pub(crate) use delta::UPDATE;
+pub(crate) use envelope::{VerifiedUpdate, encode_update};
 pub(crate) use store::UpdateLog;

@@ -3,7 +3,7 @@
 //! A node announces each new revision to its neighbors, and downloads one missing revision at a time
 //! from one of them. A fleet at its first revision has never sent anything.
 
-use super::delta::MAX_UPDATE_LENGTH;
+use super::envelope::MAX_UPDATE_LENGTH;
 use super::message::{Message, encode_message};
 use crate::build::FIRST_REVISION;
 use nexbridge_types::{Instant, Member, NodeId, NodeManifest, PublicKeys, ServiceOutput};

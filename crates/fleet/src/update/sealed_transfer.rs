@@ -3,7 +3,7 @@
 //!
 //! The recipient cannot authenticate the sender, and need not, because the authority has signed the updates.
 
-use super::delta::MAX_UPDATE_LENGTH;
+use super::envelope::MAX_UPDATE_LENGTH;
 use super::replicator::{Job, JobResult, Replicator};
 use crate::build::FIRST_REVISION;
 use nexbridge_types::service::{Contact, MAX_SEALED_MESSAGE_LENGTH};

@@ -1,11 +1,11 @@
 //! The durable log of signed updates, and the current manifest that results from it.
 
-use super::delta::{ManifestUpdate, UPDATE};
+use super::delta::ManifestUpdate;
+use super::envelope::{UPDATE, VerifiedUpdate};
 use super::key_tracker::KeyTracker;
 use crate::build::FIRST_REVISION;
 use crate::files::{get_parent_directory, replace_file};
 use crate::validate::validate_node_manifest;
-use crate::{version_1, version_2};
 use anyhow::{Context, Result, ensure};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::stop::KeyHistory;
@@ -57,7 +57,7 @@ impl UpdateLog {
         UPDATE.read_file(&self.get_path(revision), |content| Ok(content.to_vec()))
     }
 
-    pub fn replay_next(&mut self) -> Result<Option<ManifestUpdate>> {
+    pub fn replay_next(&mut self) -> Result<Option<VerifiedUpdate>> {
         let path = self.get_path(self.revision + 1);
         if !path.exists() {
             return Ok(None);
@@ -70,21 +70,15 @@ impl UpdateLog {
         })
     }
 
-    pub fn verify_update(&self, content: &[u8]) -> Result<ManifestUpdate> {
-        let update = UPDATE
-            .decode_signed::<version_1::ManifestUpdate, version_2::ManifestUpdate, _>(
-                content,
-                |_| self.authority_key,
-            )?;
-        Ok(update.value)
+    pub fn verify_update(&self, content: &[u8]) -> Result<VerifiedUpdate> {
+        VerifiedUpdate::decode(content, self.authority_key)
     }
 
-    fn check_successor(&self, update: &ManifestUpdate) -> Result<()> {
+    fn check_successor(&self, update: &VerifiedUpdate) -> Result<()> {
         ensure!(
-            update.parameters.revision == self.revision + 1
-                && update.previous_digest == self.digest,
+            update.revision == self.revision + 1 && update.previous_digest == self.digest,
             "revision {} does not continue the stored revision {}",
-            update.parameters.revision,
+            update.revision,
             self.revision
         );
         Ok(())
@@ -122,7 +116,8 @@ pub fn read_stored_updates(data_directory: &Path, authority_key: SignerKey) -> V
     let read_next = || {
         (log.replay_next()
             .inspect_err(|error| log::warn!("{error:#}")))
-        .ok()?
+        .ok()??
+        .body
     };
     std::iter::from_fn(read_next).collect()
 }
@@ -212,6 +207,7 @@ impl ManifestStore {
             log::warn!("{error:#}; fetching it again from a neighbor");
             None
         }) {
+            let update = update.into_update(&current.excerpt.parameters);
             current.apply_update(&update);
             key_tracker.record_update(&update);
         }
@@ -268,7 +264,7 @@ impl ManifestStore {
     pub(super) fn apply_update(&self, content: &[u8]) -> Result<()> {
         let mut log = lock(&self.0.log);
         let update = log.verify_update(content)?;
-        let revision = update.parameters.revision;
+        let revision = update.revision;
         if revision <= log.revision {
             ensure!(
                 log.read_update(revision)
@@ -282,6 +278,7 @@ impl ManifestStore {
                 excerpt: self.get_node_manifest(),
                 manifest: None,
             };
+            let update = update.into_update(&candidate.excerpt.parameters);
             candidate.apply_update(&update);
             validate_node_manifest(&candidate.excerpt)?;
             log.append_update(content);

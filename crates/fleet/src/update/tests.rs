@@ -1,5 +1,6 @@
 //! Replication on virtual time, with real stores and links that deliver in order after a random delay.
 
+use super::envelope::{Envelope, UPDATE};
 use super::key_tracker::KeyTracker;
 use super::message::Message;
 use super::replicator::{HANDOVER_TIMEOUT, Job, Replicator};
@@ -12,7 +13,10 @@ use crate::test_fleet::{assert_error, build_specification, create_authority, gen
 use crate::{FleetDirectory, read_manifest, read_node_manifest};
 use nexbridge_types::manifest::{RevisionKind, RevisionRecord};
 use nexbridge_types::service::{Contact, MAX_SEALED_MESSAGE_LENGTH};
-use nexbridge_types::{FleetTime, Instant, NodeId, NodeManifest, SecretKey, ServiceOutput};
+use nexbridge_types::{
+    FleetTime, Instant, Level, NodeId, NodeManifest, SUPPORTED_LEVELS, SecretKey, ServiceOutput,
+    Signed,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -459,9 +463,7 @@ fn node_with_an_exported_manifest_learns_when_a_key_of_the_first_revision_was_re
         kind: RevisionKind::Other,
     });
     let mut tracker = KeyTracker::new(&second.parameters);
-    tracker.record_update(&ManifestUpdate::compute_difference(
-        &first, &second, [0; 32],
-    ));
+    tracker.record_update(&ManifestUpdate::compute_difference(&first, &second));
     assert_eq!(tracker.history.find_removal_time(&key), Some(time));
     assert_eq!(tracker.history.gateways_changed_at, None);
 }
@@ -547,5 +549,43 @@ fn emptied_site_gets_the_updates_from_a_rekeyed_neighbor_and_no_stranger_does() 
         run_sealed_transfer(&mut nodes, link_keys);
         let expected_revision = if is_member { 3 } else { 1 };
         assert_eq!(nodes[1].applied.parameters.revision, expected_revision);
+    }
+}
+
+#[test]
+fn updates_of_a_later_level_reach_every_node_and_apply_as_far_as_they_are_readable() {
+    let (_temporary, directory, authority) = create_authority(&build_specification(8, None));
+    let secret = crate::read_secret_key(&directory.get_authority_key_path()).unwrap();
+    let mut mesh = TestMesh::new(&directory, 8, 0);
+    let level = Level(SUPPORTED_LEVELS.highest.0 + 1);
+    let key = SecretKey::from_bytes([9; 32]).derive_public_keys().signing;
+    let old = authority.get_manifest();
+    let new = Change::AddOperator(key).derive_manifest(old).unwrap();
+    let mut update = ManifestUpdate::compute_difference(old, &new);
+    update.parameters.protocol_level = level;
+    let extended_body = [postcard::to_stdvec(&update).unwrap(), vec![7; 100_000]].concat();
+    let mut previous_digest = [0; 32];
+    for (revision, base_level, body) in [(2, Level::FIRST, extended_body), (3, level, vec![255; 9])]
+    {
+        let envelope = Envelope {
+            revision,
+            previous_digest,
+            level,
+            base_level,
+            body,
+        };
+        let content = UPDATE.encode(&Signed::new(envelope, &secret));
+        previous_digest = blake3::hash(&content).into();
+        mesh.nodes[&GATEWAY].store.submit_update(&content).unwrap();
+        mesh.run_for(20);
+        for (id, node) in &mesh.nodes {
+            node.store.store_updates().unwrap();
+            let restarted = open_store(&directory, *id);
+            assert_eq!(restarted.read_update(revision).unwrap(), content);
+            assert_eq!(restarted.get_node_manifest(), node.applied);
+            let parameters = &node.applied.parameters;
+            assert_eq!(parameters.revision, revision);
+            assert!(parameters.is_release_outdated() && parameters.operator_keys.contains(&key));
+        }
     }
 }

@@ -7,7 +7,7 @@ use crate::wire::announcement::{Announcement, Basis, Fallback, Rank, Statement};
 use crate::wire::lanes::{Gathered, Layout};
 use nexbridge_dispatch::{LaneUnit, Topic};
 use nexbridge_types::manifest::Finish;
-use nexbridge_types::{Instant, RoundReport, SUPPORTED_LEVELS};
+use nexbridge_types::{Instant, RoundReport};
 use std::time::Duration;
 
 impl Rounds {
@@ -35,7 +35,7 @@ impl Rounds {
         let latency = self.issuer.latency.limit_latency(duration);
         let stop = context.command.flood.stop;
         let mut statement = Statement {
-            layout: Layout::from_level(SUPPORTED_LEVELS.highest),
+            layout: Layout::from_level(parameters.get_active_level()),
             topic: Topic::select_for_epoch(id.sequence),
             initiator: self.id,
             unit_exponent: LaneUnit::from_parameters(parameters).exponent,

@@ -396,6 +396,7 @@ impl Rounds {
                 None => started_at + statement.get_duration() + timing.get_lead(),
             },
             is_permitted: SUPPORTED_LEVELS.contains(statement.layout.level)
+                && !parameters.is_release_outdated()
                 && !self.lateness.is_late()
                 && self.clock.get_time(now).is_some(),
         };
