@@ -5,11 +5,12 @@ use super::part::POWER_SAMPLES_PER_S;
 use nexbridge_scenario::SetpointRow;
 use nexbridge_scenario::check::Distribution;
 
-/// A host passes a phase when its power has first made this fraction of its step.
+/// A host passes a phase when its power has first made this fraction of its step. Balancing moves a
+/// host by a few percent of a step between setpoints, which would hide a phase that ends later.
 const PHASES: [(&str, f64); 3] = [
     ("Power starts to move", 0.05),
     ("Half of the step", 0.5),
-    ("98% of the step", 0.98),
+    ("90% of the step", 0.9),
 ];
 const LAST_PHASE: usize = PHASES.len() - 1;
 /// A host whose step is below this fraction of the mean step is down or saturated, and is not timed.
@@ -70,7 +71,7 @@ pub fn describe_phases(setpoints: &[SetpointRow], hosts: &[HostTrace]) -> String
     rows.sort_by(|left, right| right.get_last_delay_s().total_cmp(&left.get_last_delay_s()));
     let ticks = sum_ticks(rows.iter().map(|row| row.ticks));
     text += &format!(
-        "\n| Cores | {} (%) |\n|---|---|\n| All hosts, until 90% have made 98% of the step | {} |\n",
+        "\n| Cores | {} (%) |\n|---|---|\n| All hosts, until 90% of them have made 90% of the step | {} |\n",
         CORE_STATES.join(", "),
         describe_shares(ticks)
     );
@@ -193,9 +194,9 @@ mod tests {
             "over 1 setpoints",
             "| Power starts to move | 0.06, 0.11, 0.61 |",
             "| Half of the step | 0.15, 0.20, 0.70 |",
-            "| 98% of the step | 0.25, 0.30, 0.80 |",
-            "98% of the step | 10, 18, 0, 0, 9, 63 |",
-            "| Host 7, last after 0.80 s for the setpoint at 1.00 s | 10, 0, 0, 0, 90, 0 |",
+            "| 90% of the step | 0.23, 0.28, 0.78 |",
+            "90% of the step | 10, 18, 0, 0, 9, 63 |",
+            "| Host 7, last after 0.78 s for the setpoint at 1.00 s | 10, 0, 0, 0, 90, 0 |",
         ] {
             assert!(text.contains(expected), "{expected} is not in\n{text}");
         }
@@ -205,7 +206,7 @@ mod tests {
     fn idle_hosts_are_not_timed() {
         let hosts = [build_host(1, 5, 1e5), build_host(2, 150, 10.0)];
         let text = describe_phases(&build_setpoints(), &hosts);
-        assert!(text.contains("| 98% of the step | 0.25, 0.25, 0.25 |"));
+        assert!(text.contains("| 90% of the step | 0.23, 0.23, 0.23 |"));
         let text = describe_phases(&build_setpoints(), &[build_host(1, 5, 0.0)]);
         assert!(text.contains("over 0 setpoints"), "{text}");
     }
