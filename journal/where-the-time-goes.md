@@ -5,3 +5,72 @@
 **Question.** With 4,000 real sites on separate machines, how far is the response over all setpoints from its limit, and
 do the machines compute, send or wait meanwhile? One machine cannot say, because 125 sites per core delay each other.
 The smallest cluster that leaves the cores mostly idle has 40 machines of 4 cores, and one of 8 for the gateways.
+
+### Method
+
+The product code is that of `7e2d0741`, with the runner of `08d2a976`. Each column is one run on fresh seeds. The network has 40 ms round
+trips, 10 ms of jitter and 2% loss each way. Its tunnels use the machines' cores, and the machines' speeds differ by up to a factor of 2.
+
+```sh
+options="--sites 4000 --pattern reversal"
+nexbridge scenario generate calm $options --seed 36101 --duration 207 --spacing 2.03 --settlement-interval 95 --crash-period 60
+nexbridge scenario generate churn $options --seed 36102 --duration 255 --spacing 2.03 --settlement-interval 110 --crash-period 5 \
+    --faults kill,gateway-kill,pause --fault-period 42
+nexbridge scenario generate storm $options --seed 36103 --duration 90 --spacing 1.013 --settlement-interval 55 --crash-period 1 \
+    --initial-soc 40 60
+```
+
+`storm` is meant to be handled badly: a reversal and a crash every second, while the fleet balances at full power.
+The phases and the cores' shares are the `phases.md` of `scenario check --merge`: each host's power every 10 ms, and its `/proc/stat` every 50 ms.
+
+**The limits** are modelled, not measured. Without a fault, the flood reaches half of the sites in 0.066 s. If each site then writes its full
+rating on arrival, the 50 ms lags bring the sum to the command after 0.056 s, because the earliest sites alone have the power for the step;
+with each site stopping at its own share, it takes 0.094 s. A setpoint that meets an unknown loss needs a link's verdict (0.2 s),
+a gather (0.4 s), a flood (0.1 s) and the lag (0.1 s).
+
+### The table
+
+| Times in seconds | `calm` | `churn` | `storm` |
+|---|---|---|---|
+| Limit | 0.056 | 0.8 for a setpoint that meets a fault | The same |
+| Response over all setpoints: p50, p90, **p99**, slowest | 0.22, 0.26, **0.35**, 1.27 | 0.28, 1.71, **4.78**, 4.90 | 0.86, 3.66, **6.70**, 6.70 |
+| Setpoints; those unfinished at the next one | 102; 0 | 126; 10 | 88; 41 |
+| Time outside per setpoint, p99 | 0.35 | 3.42 | 5.24 |
+| Worst error; time within the tolerance | 3%; 99.4% | 100%; 88.8% | 6%; 51.5% |
+| A host's power starts to move: half, 90% and all of the hosts, p50 of the setpoints | 0.07, 0.08, 0.09 | 0.07, 0.08, 0.10 | 0.07, 0.08, 0.10 |
+| The same, p99 of the setpoints | 0.07, 0.09, 0.18 | 0.60, 0.61, 1.02 | 0.08, 0.10, 0.30 |
+| It has made half of its step: p50 | 0.12, 0.13, 0.16 | 0.12, 0.14, 0.19 | 0.12, 0.13, 0.18 |
+| p99 | 0.12, 0.15, 0.26 | 0.97, 0.99, 1.48 | 0.13, 0.17, 0.48 |
+| It has made 90% of its step: p50 | 0.16, 0.18, 0.22 | 0.16, 0.19, 0.27 | 0.16, 0.18, 0.24 |
+| p99 | 0.17, 1.21, 1.50 | 1.05, 1.85, 1.86 | 0.17, 0.48, 0.97 |
+| Cores until 90% of the hosts are there: programs, kernel, interrupts, disk, stolen, idle (%) | 8, 13, 3, 1, 12, 63 | 7, 13, 3, 1, 16, 60 | 9, 15, 3, 1, 16, 56 |
+| Save: median, slowest | 6.8, 7.5 | 7.0, 8.7 | 7.1, 15.3 |
+| Mean charge by ratio consensus | 100% of the time | 41% | 53% |
+| Start-up; CPU of the median site | 9.8; 0.26% | 8.6; 0.32% | 9.2; 0.38% |
+| Promises, by the checkers of 0.3.0 | P1 to P4 pass | P1, P3 and P4 pass | P1, P3 and P4 pass |
+
+The kernel's share includes sending and the tunnels. The machines compute for under a tenth of the time, send and receive for a sixth,
+and otherwise **wait**: 0.07 s for the links, then 0.09 s for the inverters.
+
+### Why the last ones were last
+
+- **`calm`: a fault, then slower machines.** The slowest response, 1.27 s at 3% short, came 1.5 s after the crash of one site. The next two, 0.35 and 0.34 s,
+  were not traced. The long tail of the last phase is 0.04 s. Its p99 of 1.5 s is no delay: in the first 10 s, balancing ramps up and moves single hosts by over a tenth of a step.
+- **`churn`: waiting for others.** At the p99, even half of the hosts start only after 0.6 s, so the fleet as a whole waits for the lost sites' lease. After
+  a kill or pause of 10%, a reversal takes it to 0 W. Single crashes matter as much: of the 17 responses above 1 s, 8 met a mass fault and 9 only the crash of one site.
+  Three of the five last hosts had 42 to 55% of their time stolen, and the other two were 83% idle.
+- **`storm`: waiting for others.** The hosts move as fast as in `calm`, and the sum then stays 1 to 6% off, because some site's loss is always unresolved.
+  Only one setpoint in two ever settles.
+
+### What follows
+
+The machines mostly wait, so the coordination must change, before any work on the cost per site:
+
+1. Survivors must follow a new command while lost sites still hold their power.
+2. The loss of a single site must cost no more than its own power. Its rating is up to 2% of this command, which is twice the tolerance.
+3. Only then does the calm response matter, at four times its limit.
+
+### A wrong choice of instrument
+
+The last phase was first 98% of a host's step. Its last host then took 1.2 s at the median setpoint, while the fleet was within 1% after 0.22 s.
+Balancing moves a host by a few percent of a step between two setpoints, and the hosts' movements cancel. 90% is above that in all but the first seconds.
