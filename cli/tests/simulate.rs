@@ -79,3 +79,23 @@ fn bad_input_exits_with_2_and_names_the_cause() {
     }
     assert!(!directory.path().join("out").exists());
 }
+
+#[test]
+fn workload_pools_its_seeds_and_keeps_reproducible_scenarios() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "workload churn --sites 8 --seeds 1-3 --threads 2 --output runs";
+    let output = run_scenario_command(directory.path(), arguments);
+    let text = String::from_utf8(output.stdout).unwrap();
+    let mut lines = text.lines();
+    let response_line = lines.find(|line| line.starts_with("Response time"));
+    assert!(response_line.unwrap().ends_with("(n = 300)"), "{text}");
+    assert_eq!(output.status.code(), Some(text.contains("Broken").into()));
+
+    run_scenario_command(
+        directory.path(),
+        "simulate runs/churn-2 --seed 2 --output out",
+    );
+    let [kept, repeated] = ["runs/churn-2", "out"]
+        .map(|name| std::fs::read(directory.path().join(name).join("report.json")).unwrap());
+    assert!(kept == repeated);
+}

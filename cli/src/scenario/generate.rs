@@ -131,7 +131,7 @@ pub struct Arguments {
     loss_burst: f64,
 }
 
-fn build_name_parser<T>() -> impl TypedValueParser<Value = T>
+pub(super) fn build_name_parser<T>() -> impl TypedValueParser<Value = T>
 where
     T: VariantNames + FromStr<Err = strum::ParseError> + Clone + Send + Sync + 'static,
 {

@@ -4,6 +4,7 @@ mod check;
 mod generate;
 mod run;
 mod simulate;
+mod workload;
 
 use std::process::ExitCode;
 
@@ -21,6 +22,8 @@ enum Command {
     Run(run::Arguments),
     /// Run a scenario on virtual time, and check the promises
     Simulate(simulate::Arguments),
+    /// Simulate named workloads on several seeds, and print their pooled figures
+    Workload(workload::Arguments),
     /// Check the promises on the traces of an earlier run
     Check(check::Arguments),
 }
@@ -30,6 +33,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Generate(arguments) => generate::run(arguments),
         Command::Run(arguments) => run::run(arguments),
         Command::Simulate(arguments) => simulate::run(arguments),
+        Command::Workload(arguments) => workload::run(arguments),
         Command::Check(arguments) => check::run(arguments),
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use nexbridge_scenario::{Scenario, write_report};
-use nexbridge_simulator::campaign::{Campaign, generate_random_scenario, run_campaign};
+use nexbridge_simulator::campaign::{Campaign, generate_random_scenario, run_fault_cost_campaign};
 use nexbridge_simulator::{Simulation, SimulationOptions, configure_threads};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -36,6 +36,12 @@ pub struct Arguments {
     /// With --random-faults, give the fleets imperfect inverters
     #[arg(long, requires = "random_faults", conflicts_with_all = ["settlement", "large_fleets"])]
     inverters: bool,
+    /// With --inverters, give them timers that count whole seconds or are late
+    #[arg(long, requires = "inverters")]
+    inexact_timers: bool,
+    /// With --random-faults, also list and save the seeds that break only the bound on a fault's cost
+    #[arg(long, requires = "random_faults")]
+    list_fault_cost: bool,
     /// The outcome does not depend on it [default: one per core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
@@ -44,7 +50,7 @@ pub struct Arguments {
     trace_interval: Option<u64>,
 }
 
-fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>> {
+pub(super) fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>> {
     let (first, last) = text.split_once('-').unwrap_or((text, text));
     let [first, last] = [first, last].map(|seed| {
         seed.trim()
@@ -60,6 +66,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     configure_threads(arguments.threads.map(usize::from))?;
     let campaign = if arguments.settlement {
         Campaign::Settlement
+    } else if arguments.inexact_timers {
+        Campaign::Timers
     } else if arguments.inverters {
         Campaign::Inverters
     } else if arguments.large_fleets {
@@ -72,7 +80,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         &arguments.directory,
         &arguments.output,
     ) {
-        (Some(seeds), _, output) => simulate_seeds(campaign, seeds.clone(), output.as_deref())?,
+        (Some(seeds), ..) => simulate_seeds(&arguments, campaign, seeds.clone())?,
         (None, Some(directory), Some(output)) => simulate_directory(&arguments, directory, output)?,
         _ => unreachable!("clap requires a directory and an output"),
     };
@@ -128,27 +136,38 @@ fn simulate_directory(arguments: &Arguments, directory: &Path, output: &Path) ->
 }
 
 fn simulate_seeds(
+    arguments: &Arguments,
     campaign: Campaign,
     seeds: RangeInclusive<u64>,
-    output: Option<&Path>,
 ) -> Result<bool> {
-    let summary = run_campaign(campaign, seeds, |seed, failures| {
-        let lines: Vec<_> = failures
-            .iter()
-            .map(|failure| format!("seed {seed}: {failure}"))
-            .collect();
-        println!("{}", lines.join("\n"));
-        if let Some(output) = output {
-            generate_random_scenario(campaign, seed)?.save(&output.join(format!("seed-{seed}")))?;
-        }
-        Ok(())
-    })?;
+    let output = arguments.output.as_deref();
+    let summary = run_fault_cost_campaign(
+        campaign,
+        seeds,
+        arguments.list_fault_cost,
+        |seed, failures| {
+            let lines: Vec<_> = failures
+                .iter()
+                .map(|failure| format!("seed {seed}: {failure}"))
+                .collect();
+            println!("{}", lines.join("\n"));
+            if let Some(output) = output {
+                generate_random_scenario(campaign, seed)?
+                    .save(&output.join(format!("seed-{seed}")))?;
+            }
+            Ok(())
+        },
+    )?;
     println!(
         "False alarms of a lie in {} seeds; {} sites named, {} suspended, {} links cut",
         summary.false_alarm_seed_count,
         summary.named_site_count,
         summary.suspended_site_count,
         summary.cut_link_count
+    );
+    println!(
+        "{} of {} seeds broke the bound on a fault's cost; the next line counts the other rules",
+        summary.fault_cost_seed_count, summary.seed_count
     );
     println!(
         "{} of {} seeds failed; {} faults, {} epoch results audited",
@@ -167,5 +186,5 @@ fn simulate_seeds(
         }
         None => {}
     }
-    Ok(summary.failed_seed_count > 0)
+    Ok(summary.failed_seed_count + summary.fault_cost_seed_count > 0)
 }

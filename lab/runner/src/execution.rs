@@ -4,11 +4,13 @@ use crate::battery_process::BatteryProcess;
 use crate::clock::{RunClock, truncate_time};
 use crate::host::Host;
 use crate::operator::Operator;
+use crate::stalls::{build_stall_rows, record_stalls};
 use crate::{Interrupt, RunOptions};
 use anyhow::Result;
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_scenario::{
     Fault, FaultAction, FaultEvent, Scenario, Traces, build_timeline, compute_snapshot_time_s,
+    write_faults,
 };
 use nexbridge_types::{FleetTime, Manifest, NodeId};
 use std::path::PathBuf;
@@ -88,8 +90,14 @@ impl Execution<'_> {
                     }),
                 ]
             });
+            let stall_recorder = scope.spawn(|| record_stalls(clock, stop));
             let faults = self.apply_faults();
             stop.set();
+            let stalls = stall_recorder
+                .join()
+                .expect("`record_stalls` does not panic");
+            let rows = build_stall_rows(&stalls, &Vec::from_iter(self.host.list_site_ids()));
+            write_faults(&directory.join("stalls.csv"), &rows)?;
             for thread in threads.into_iter().flatten() {
                 thread.join().expect("no operator thread panics")?;
             }

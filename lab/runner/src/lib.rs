@@ -19,6 +19,7 @@ mod operator;
 mod resources;
 pub mod scheduling;
 mod single_host;
+mod stalls;
 mod summary;
 
 pub use capacity::choose_site_count;

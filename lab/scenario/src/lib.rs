@@ -18,7 +18,7 @@ pub use check::{CentralDispatcher, Report, Verdict, check_promises};
 pub use fault::{Fault, FaultAction, read_faults, write_faults};
 pub use generate::{
     FaultPreset, FaultTiming, GenerateError, GeneratorOptions, InverterPopulation, SetpointPattern,
-    TimerPopulation, assign_timers, generate_inverters, generate_scenario,
+    TimerPopulation, Workload, assign_timers, generate_inverters, generate_scenario,
 };
 pub use html::write_report;
 pub use inverter::{Inverter, InverterClass, RevertTimer, read_inverters, write_inverters};

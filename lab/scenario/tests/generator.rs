@@ -68,6 +68,7 @@ fn scenario_with_every_preset_is_reproducible_and_round_trips() {
             .iter()
             .map(|name| name.parse().unwrap())
             .collect(),
+        setpoint_spacing_s: 2.03,
         fault_period_s: 4.0,
         crash_period_s: Some(7.0),
         timers: TimerPopulation::Mixed,

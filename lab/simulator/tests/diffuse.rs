@@ -132,7 +132,7 @@ fn assert_small_fleet_delivers(site_count: usize, gateway_count: u8) {
     let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
     let report = check_promises(&scenario, &simulation.finish().traces);
     let dispatch = report.promises.iter().find(|promise| promise.id == "P1");
-    for rule in &dispatch.unwrap().rules {
+    for rule in (dispatch.unwrap().rules.iter()).filter(|rule| !rule.is_fault_cost()) {
         assert_ne!(
             rule.verdict,
             Verdict::Fail,

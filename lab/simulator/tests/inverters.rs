@@ -39,7 +39,7 @@ fn assert_rule_passes(scenario: &Scenario, name: &str) {
 /// Panics if the run breaks a rule or an invariant.
 fn simulate_fleet(options: &GeneratorOptions) -> Report {
     let report = simulate_scenario(&generate_scenario(options).unwrap());
-    for rule in report.promises.iter().flat_map(|promise| &promise.rules) {
+    for rule in report.iterate_rules().filter(|rule| !rule.is_fault_cost()) {
         assert_ne!(
             rule.verdict,
             Verdict::Fail,

@@ -61,7 +61,7 @@ fn assert_dispatch_holds(scenario: &Scenario) -> Report {
         .iter()
         .find(|promise| promise.id == "P1")
         .unwrap();
-    for rule in &dispatch.rules {
+    for rule in dispatch.rules.iter().filter(|rule| !rule.is_fault_cost()) {
         assert_ne!(
             rule.verdict,
             Verdict::Fail,

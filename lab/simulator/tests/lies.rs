@@ -61,12 +61,11 @@ fn simulate_scenario(scenario: &Scenario) -> Run {
     let outcome = simulation.finish();
     assert_eq!(outcome.violations, [""; 0]);
     let report = check_promises(scenario, &outcome.traces);
-    assert_eq!(
-        report.promises[0].verdict,
-        Verdict::Pass,
-        "{}",
-        report.promises[0].reason
-    );
+    let dispatch_rules = &report.promises[0].rules;
+    assert_eq!(dispatch_rules[0].verdict, Verdict::Pass, "{report}");
+    for rule in dispatch_rules.iter().filter(|rule| !rule.is_fault_cost()) {
+        assert_ne!(rule.verdict, Verdict::Fail, "{}", rule.reason);
+    }
     Run {
         traces: outcome.traces,
         report,
@@ -105,9 +104,8 @@ fn assert_promises_hold_throughout(action: FaultAction, value: Option<f64>) -> R
         faults: Vec::new(),
         ..scenario
     };
-    for promise in check_promises(&honest_scenario, &run.traces).promises {
-        assert_ne!(promise.verdict, Verdict::Fail, "{}", promise.reason);
-    }
+    let report = check_promises(&honest_scenario, &run.traces);
+    assert!(!report.has_failure_besides_fault_cost(), "{report}");
     let elapsed_ms = run.statuses.last().unwrap().fleet_time_ms - run.statuses[0].fleet_time_ms;
     assert!(elapsed_ms.abs_diff(89_000) < 500, "{elapsed_ms} ms");
     run

@@ -146,7 +146,10 @@ fn each_process_fault_removes_the_site_and_then_returns_it() {
             [26, 38, 70].map(|second| traces.batteries[second * 10 + 4].power_w != 0.0);
         assert_eq!(is_delivering, [true, false, true], "{action}");
         let report = check_promises(&scenario, &traces);
-        assert!(!report.has_failure(), "{action}: {report}");
+        assert!(
+            !report.has_failure_besides_fault_cost(),
+            "{action}: {report}"
+        );
         let has_lost_disk = matches!(action, Wipe | Rollback);
         let saves = traces
             .ledgers

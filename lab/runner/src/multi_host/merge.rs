@@ -4,6 +4,7 @@ use super::OPERATOR_TRACES;
 use super::layout::OPERATOR_HOST_INDEX;
 use super::part::{PART_SUFFIX, POWER_SAMPLES_PER_S, Part, count_power_samples};
 use super::phases::{HostTrace, describe_phases};
+use crate::stalls::build_stall_rows;
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_scenario::traces::{BatteryRow, PowerRow};
 use nexbridge_scenario::{Fault, FaultAction, Scenario, Traces};
@@ -54,6 +55,7 @@ pub fn merge_parts(scenario: &Scenario, directories: &[PathBuf]) -> Result<Merge
         traces.batteries.extend(part.batteries.decode());
         traces.ledgers.add_ledger(part.ledgers.clone());
         traces.resources.extend(&part.resources);
+        (traces.stalls).extend(build_stall_rows(&part.stalls, &part.node_ids));
         let outages = part.outages.iter().filter(|_| !part.node_ids.is_empty());
         traces.faults.extend(outages.map(|&(start_s, end_s)| Fault {
             time_s: start_s,

@@ -330,6 +330,9 @@ impl MultiHostRun<'_> {
             node_ids: self.node_ids.clone(),
             clock_estimate,
             outages,
+            stalls: (traces.stalls.iter())
+                .map(|stall| (stall.time_s, stall.get_end_s()))
+                .collect(),
             power: encode_power(
                 &traces.power,
                 &self.sites,

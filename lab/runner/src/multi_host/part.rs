@@ -118,6 +118,9 @@ pub struct Part {
     pub clock_estimate: ClockEstimate,
     /// The start and end of each period in which the host was down.
     pub outages: Vec<(f64, f64)>,
+    /// The same for each recorded stall.
+    #[serde(default)]
+    pub stalls: Vec<(f64, f64)>,
     pub power: Series,
     pub load: LoadSeries,
     pub batteries: BatterySeries,

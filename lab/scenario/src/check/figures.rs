@@ -95,6 +95,8 @@ pub struct Figures {
     pub saved_copy_count: usize,
     pub pending_copy_count: usize,
     pub clearings: Option<ClearingFigures>,
+    /// The lengths of the periods in which the runner found a host stalled.
+    pub recorded_stall_s: Option<Distribution>,
     pub startup_s: Option<f64>,
     pub site_cpu_percent: Option<Distribution>,
     pub site_pss_mib: Option<Distribution>,
@@ -177,6 +179,7 @@ impl Figures {
                 )
             }),
         );
+        add_row("Recorded stalls", format(self.recorded_stall_s, "s"));
         add_row("Save time", format(self.save_time_s, "s"));
         add_row(
             "Start-up time",

@@ -3,9 +3,11 @@
 mod balance;
 mod dispatch;
 mod expected;
+mod fault_cost;
 mod figures;
 mod lies;
 mod log_outages;
+mod losses;
 mod ramp;
 mod reference;
 mod report;
@@ -20,6 +22,7 @@ mod tolerance;
 mod topology;
 mod tracking;
 
+pub use fault_cost::FAULT_COST_RULES;
 pub use figures::{BalancePhase, ClearingFigures, Distribution, Figures};
 pub use reference::CentralDispatcher;
 pub use report::{Promise, Report, Rule, Verdict};
@@ -59,7 +62,7 @@ pub(crate) fn check_run(run: &Run) -> Report {
             "the links are slower than mobile ones or the mesh fails `fleet check`, so the fleet may be late",
         );
     }
-    let dispatch_rules = vec![
+    let mut dispatch_rules = vec![
         tolerance_rule,
         run.check_evidence(),
         swing::check_swings(run),
@@ -68,6 +71,7 @@ pub(crate) fn check_run(run: &Run) -> Report {
         status::check_status(run),
         lies::check_accusations(run),
     ];
+    dispatch_rules.extend(fault_cost::check_fault_cost(run, &deviations));
     let mut balance_rules = balance::check_balance(run, &mut figures);
     balance_rules.push(run.check_evidence());
     let (settlement_rules, mut restart_rules) = settlement::check_settlement(run, &mut figures);
@@ -127,6 +131,13 @@ fn summarize_resources(traces: &Traces) -> Figures {
         Distribution::new(traces.resources.iter().filter_map(get_value).collect())
     };
     Figures {
+        recorded_stall_s: Distribution::new(
+            traces
+                .stalls
+                .iter()
+                .filter_map(|stall| stall.duration_s)
+                .collect(),
+        ),
         startup_s: traces.figures.startup_s,
         site_cpu_percent: summarize(|row| row.cpu_percent),
         site_pss_mib: summarize(|row| row.pss_bytes.map(|bytes| bytes / f64::from(1 << 20))),

@@ -1,6 +1,6 @@
 //! Verdicts, as `report.json` holds them and as a terminal shows them.
 
-use super::Figures;
+use super::{FAULT_COST_RULES, Figures};
 use serde::Serialize;
 use std::fmt;
 
@@ -42,6 +42,10 @@ impl Rule {
             violations: Vec::new(),
             failing_periods_s: Vec::new(),
         }
+    }
+
+    pub fn is_fault_cost(&self) -> bool {
+        FAULT_COST_RULES.contains(&self.name)
     }
 
     /// Like `expect`, for a condition that concerns the time from `start_s` to `end_s`.
@@ -128,11 +132,17 @@ impl Report {
             .any(|promise| promise.verdict == Verdict::Fail)
     }
 
+    /// Whether a rule other than [`FAULT_COST_RULES`] fails.
+    pub fn has_failure_besides_fault_cost(&self) -> bool {
+        (self.iterate_rules()).any(|rule| rule.verdict == Verdict::Fail && !rule.is_fault_cost())
+    }
+
+    pub fn iterate_rules(&self) -> impl Iterator<Item = &Rule> + Clone {
+        self.promises.iter().flat_map(|promise| &promise.rules)
+    }
+
     pub fn find_rule(&self, name: &str) -> Option<&Rule> {
-        self.promises
-            .iter()
-            .flat_map(|promise| &promise.rules)
-            .find(|rule| rule.name == name)
+        self.iterate_rules().find(|rule| rule.name == name)
     }
 }
 

@@ -29,13 +29,20 @@ pub(super) struct Deviation {
     pub tolerance_w: f64,
     /// The tolerance of the larger of the previous and the current expected power.
     response_tolerance_w: f64,
-    /// Whether the sample is within the settling time of a setpoint change.
-    pub is_settling: bool,
+    /// The expected power before the last setpoint change.
+    pub previous_w: f64,
+    /// The end of that change's settling time.
+    pub settling_end_s: f64,
 }
 
 impl Deviation {
     pub fn get_error_w(&self) -> f64 {
         self.power_w - self.expected_w
+    }
+
+    pub fn is_settling(&self) -> bool {
+        // The margin absorbs the rounding of times.
+        self.time_s < self.settling_end_s - 1e-6
     }
 
     fn is_outside(&self) -> bool {
@@ -53,7 +60,7 @@ impl Deviation {
 }
 
 /// The settling time of a setpoint change for which the ramp limits need less.
-pub(super) fn get_min_settling_time_s(run: &Run) -> f64 {
+fn get_min_settling_time_s(run: &Run) -> f64 {
     if run.scenario.settings.has_slower_links(&Settings::default()) || run.has_field_inverters {
         SLOW_SETTLING_TIME_S
     } else {
@@ -86,15 +93,15 @@ pub(super) fn list_deviations(run: &Run) -> Vec<Deviation> {
             expected_w,
             tolerance_w: run.tolerance.compute_w(time_s, expected_w),
             response_tolerance_w: run.tolerance.compute_w(time_s, larger_w),
-            // The margin absorbs the rounding of the sum above.
-            is_settling: time_s < settling_end_s - 1e-6,
+            previous_w,
+            settling_end_s,
         });
     }
     deviations
 }
 
 pub(super) fn measure_tracking(run: &Run, deviations: &[Deviation]) -> TrackingFigures {
-    let judged = deviations.iter().filter(|sample| !sample.is_settling);
+    let judged = deviations.iter().filter(|sample| !sample.is_settling());
     let figures = TrackingFigures {
         setpoints: measure_setpoints(run, deviations),
         fault_events: measure_fault_events(run, deviations),
@@ -110,7 +117,7 @@ fn sum_outside_time_s<'a>(samples: impl Iterator<Item = &'a Deviation>) -> f64 {
 }
 
 fn find_worst_settled_error(samples: &[Deviation]) -> Option<PowerError> {
-    let settled = samples.iter().filter(|sample| !sample.is_settling);
+    let settled = samples.iter().filter(|sample| !sample.is_settling());
     find_worst_error(settled.map(Deviation::to_power_error))
 }
 
@@ -197,7 +204,7 @@ fn measure_fault_events(run: &Run, deviations: &[Deviation]) -> Vec<FaultEventFi
             time_s,
             event: format!("{kind} {edge}"),
             node_count: fault.nodes.len(),
-            outside_time_s: sum_outside_time_s(samples.iter().filter(|row| !row.is_settling)),
+            outside_time_s: sum_outside_time_s(samples.iter().filter(|row| !row.is_settling())),
             worst_error: find_worst_settled_error(samples),
         });
     }

@@ -23,6 +23,10 @@ pub(crate) struct Snapshot<'a> {
 }
 
 impl Snapshot<'_> {
+    pub(super) fn sum_power_w(&self, site_indexes: &[usize]) -> f64 {
+        (site_indexes.iter().map(|index| self.rows[*index].power_w)).sum()
+    }
+
     /// The part of the sites' absolute power that cancels in the sum.
     pub(super) fn compute_circulating_w(&self) -> f64 {
         let powers_w = self.rows.iter().map(|row| row.power_w);
@@ -54,6 +58,7 @@ pub(crate) struct Run<'a> {
     /// Whether the links or the mesh are so slow that the fleet may be late or short.
     pub(super) is_degraded: bool,
     pub(super) has_field_inverters: bool,
+    capacity_wh: f64,
 }
 
 fn list_effective_sites(scenario: &Scenario) -> Vec<Site> {
@@ -128,11 +133,25 @@ impl<'a> Run<'a> {
             effective_sites: list_effective_sites(scenario),
             is_degraded: is_degraded(scenario),
             has_field_inverters: scenario.has_field_inverters(),
+            capacity_wh: (scenario.sites.iter())
+                .map(|site| site.nameplate.capacity.0 as f64)
+                .sum(),
             log_outages: list_log_outages(&traces.faults, &topology),
             snapshots,
             incomplete_snapshot_times,
             topology,
         }
+    }
+
+    /// The sites' share of the enrolled capacity, from 0 to 1.
+    pub(super) fn compute_capacity_share(&self, site_indexes: &[usize]) -> f64 {
+        let sites = site_indexes
+            .iter()
+            .map(|index| &self.scenario.sites[*index]);
+        sites
+            .map(|site| site.nameplate.capacity.0 as f64)
+            .sum::<f64>()
+            / self.capacity_wh
     }
 
     /// The unclamped command in watts, which is 0 before the first setpoint.

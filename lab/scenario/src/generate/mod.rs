@@ -3,10 +3,12 @@
 mod faults;
 mod inverters;
 mod presets;
+mod workloads;
 
 pub use faults::FaultTiming;
 pub use inverters::{InverterPopulation, TimerPopulation, assign_timers, generate_inverters};
 pub use presets::FaultPreset;
+pub use workloads::Workload;
 
 use crate::check::BAND_POINTS;
 use crate::{FileError, MAX_SITE_COUNT, Scenario, SetpointRow, Settings, Site, read_links};
@@ -337,7 +339,8 @@ fn generate_setpoints(
         .peak_mw
         .map_or(PEAK_W_PER_SITE * site_count as f64, |peak_mw| peak_mw * 1e6);
     let setpoints = signal.into_iter().map(|(time_s, value)| SetpointRow {
-        time_s,
+        // The resolution of the file, so that the saved scenario equals this one.
+        time_s: (time_s * 1e6).round() / 1e6,
         power: Power((value * peak_w).round() as i64),
     });
     Ok(setpoints.collect())

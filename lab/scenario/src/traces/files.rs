@@ -115,13 +115,17 @@ impl Traces {
     /// Reads an output directory. Absent files leave their lists empty.
     pub fn load(directory: &Path, scenario: &Scenario) -> Result<Self, FileError> {
         fs::read_dir(directory).with_path(directory)?;
+        let read_fault_file = |name| {
+            read_optional(&directory.join(name), |path| {
+                read_faults(path, &scenario.sites, scenario.settings.gateway_count)
+            })
+        };
         let mut traces = Self {
             power: read_rows(directory)?,
             batteries: read_rows(directory)?,
             setpoints: read_optional(&directory.join("setpoints.csv"), input::read_setpoints)?,
-            faults: read_optional(&directory.join("faults.csv"), |path| {
-                read_faults(path, &scenario.sites, scenario.settings.gateway_count)
-            })?,
+            faults: read_fault_file("faults.csv")?,
+            stalls: read_fault_file("stalls.csv")?,
             gateway_links: read_optional(&directory.join("gateway_links.csv"), read_gateway_links)?,
             status: read_optional(&directory.join("status.jsonl"), read_status)?,
             ledgers: LedgerRows {
@@ -162,6 +166,7 @@ impl Traces {
     pub fn save_without_battery_traces(&self, directory: &Path) -> Result<(), FileError> {
         input::write_setpoints(&directory.join("setpoints.csv"), &self.setpoints)?;
         write_faults(&directory.join("faults.csv"), &self.faults)?;
+        write_faults(&directory.join("stalls.csv"), &self.stalls)?;
         write_gateway_links(&directory.join("gateway_links.csv"), &self.gateway_links)?;
         write_status(&directory.join("status.jsonl"), &self.status)?;
         write_rows(directory, &self.ledgers.records)?;

@@ -27,6 +27,8 @@ pub struct Traces {
     pub setpoints: Vec<SetpointRow>,
     /// Faults with their real times.
     pub faults: Vec<Fault>,
+    /// The periods in which the runner found a host stalled, as pauses of its sites.
+    pub stalls: Vec<Fault>,
     /// Pairs of gateway and site.
     pub gateway_links: Vec<(NodeId, NodeId)>,
     /// Sorted by time.

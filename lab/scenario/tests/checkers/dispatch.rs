@@ -95,7 +95,9 @@ fn ignoring_the_last_setpoint_fails() {
 
 #[test]
 fn response_time_is_the_delay_plus_the_lag_until_power_stays() {
-    let fleet = build_balanced_fleet(&[(0.0, 500), (10.0, -500), (20.0, 500)], &[]);
+    let mut fleet = build_balanced_fleet(&[(0.0, 500), (10.0, -500), (20.0, 500)], &[]);
+    fleet.flood_delay_s = 0.15;
+    fleet.inverter_lag_s = 0.05;
     let mut traces = fleet.simulate();
     let figures = check_promises(&fleet.scenario, &traces).figures;
     // 0.15 s + 0.05 s * ln(200) for a reversal, rounded up to a sample.
@@ -123,9 +125,9 @@ fn response_time_is_the_delay_plus_the_lag_until_power_stays() {
 #[test]
 fn recovery_includes_the_revert_delay_and_excludes_later_responses() {
     let kill = build_fault(FaultAction::Kill, 0..3, 12.0, 100.0);
-    let figures = build_balanced_fleet(&[(0.0, 500), (18.0, -500), (40.0, 500)], &[kill])
-        .check()
-        .figures;
+    let mut fleet = build_balanced_fleet(&[(0.0, 500), (18.0, -500), (40.0, 500)], &[kill]);
+    fleet.inverter_lag_s = 0.05;
+    let figures = fleet.check().figures;
     let recovery = figures.recovery_time_s.unwrap();
     assert!(
         recovery.count == 1 && (2.6..2.8).contains(&recovery.max),

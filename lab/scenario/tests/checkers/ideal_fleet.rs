@@ -15,12 +15,12 @@ pub const FIELD_INVERTER: Inverter = Inverter {
     reading_noise_percent: 0.2,
     ..Inverter::IDEAL
 };
-const FLOOD_DELAY_S: f64 = 0.15;
-const INVERTER_LAG_S: f64 = 0.05;
 const REVERT_S: f64 = 2.0;
 
 pub struct IdealFleet {
     pub scenario: Scenario,
+    pub flood_delay_s: f64,
+    pub inverter_lag_s: f64,
     /// How long the other sites take to cover for a disconnected one.
     pub detection_s: f64,
     /// Power per point of imbalance, as a multiple of the capacity per hour.
@@ -58,6 +58,8 @@ impl IdealFleet {
         scenario.links = pairs.collect();
         Self {
             scenario,
+            flood_delay_s: 0.05,
+            inverter_lag_s: 0.02,
             detection_s: 2.5,
             gain: 3.0,
             limit_fraction: 1.0,
@@ -218,7 +220,7 @@ impl IdealFleet {
                 settle_interval(&self.scenario, time_s, &rows, &mut traces.ledgers);
             }
             if tick % 5 == 0 {
-                let command_w = self.get_command_w(time_s + 1e-6 - FLOOD_DELAY_S) as f64;
+                let command_w = self.get_command_w(time_s + 1e-6 - self.flood_delay_s) as f64;
                 targets_w = self.dispatch(
                     &self.list_healthy(time_s - self.detection_s, |_| true),
                     &rows,
@@ -232,7 +234,8 @@ impl IdealFleet {
                 } else {
                     0.0
                 };
-                row.power_w += (target_w - row.power_w) * (1.0 - (-0.01 / INVERTER_LAG_S).exp());
+                row.power_w +=
+                    (target_w - row.power_w) * (1.0 - (-0.01 / self.inverter_lag_s).exp());
                 let energy_wh = row.power_w / 360_000.0;
                 let stored_wh = energy_wh * site.get_one_way_efficiency().powf(-energy_wh.signum());
                 row.net_energy_wh += energy_wh;

@@ -3,6 +3,7 @@
 mod allowances;
 mod balance;
 mod dispatch;
+mod fault_cost;
 mod ideal_fleet;
 mod ideal_ledgers;
 mod settlement;

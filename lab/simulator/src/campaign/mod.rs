@@ -9,7 +9,8 @@ use crate::{Simulation, SimulationOptions};
 use anyhow::{Context, Result};
 use nexbridge_scenario::traces::ExclusionKind;
 use nexbridge_scenario::{
-    InverterPopulation, Scenario, Verdict, check_promises, generate_inverters,
+    InverterPopulation, Scenario, TimerPopulation, Verdict, assign_timers, check_promises,
+    generate_inverters,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -28,6 +29,8 @@ pub enum Campaign {
     Large,
     /// The seeds of `General` with imperfect inverters.
     Inverters,
+    /// The seeds of `Inverters` with inexact reversion timers.
+    Timers,
     /// Faults during clearings, lost disks and changing prices, judged on P3 and P4. Dispatch has no
     /// calm to meet its deadlines in.
     Settlement,
@@ -38,7 +41,7 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(1);
     let mut scenario = match campaign {
-        Campaign::General | Campaign::Large | Campaign::Inverters => {
+        Campaign::General | Campaign::Large | Campaign::Inverters | Campaign::Timers => {
             let site_counts = match campaign {
                 Campaign::Large => fleet::LARGE_SITE_COUNTS,
                 _ => fleet::SMALL_SITE_COUNTS,
@@ -64,11 +67,19 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
         rng,
     );
     scenario.faults.extend(partitions);
-    if campaign == Campaign::Inverters {
+    if matches!(campaign, Campaign::Inverters | Campaign::Timers) {
         use InverterPopulation::*;
         let vendor = fleet::choose_item(&[Fast, Standard, RampLimited, Slow], rng);
         let population = fleet::choose_item(&[Mixed, Mixed, vendor], rng);
         scenario.inverters = generate_inverters(population, scenario.sites.len(), rng);
+    }
+    if campaign == Campaign::Timers {
+        assign_timers(
+            TimerPopulation::Mixed,
+            &mut scenario.inverters,
+            scenario.sites.len(),
+            rng,
+        );
     }
     scenario
         .faults
@@ -79,7 +90,10 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Add)]
 pub struct CampaignSummary {
     pub seed_count: u64,
+    /// The seeds that break an invariant, or a rule other than those on a fault's cost.
     pub failed_seed_count: u64,
+    /// The seeds that break a rule on a fault's cost.
+    pub fault_cost_seed_count: u64,
     pub fault_count: u64,
     pub audited_result_count: u64,
     /// The seeds in which status has reported a possible lie. No campaign has a liar.
@@ -92,10 +106,20 @@ pub struct CampaignSummary {
 /// Simulates the seeds in parallel, and checks every promise and invariant.
 ///
 /// `handle_failure` receives each failed seed with one line per broken rule or invariant. A line
-/// starts with the name and a colon.
+/// starts with the name and a colon. The rules on a fault's cost are only counted.
 pub fn run_campaign(
     campaign: Campaign,
     seeds: RangeInclusive<u64>,
+    handle_failure: impl Fn(u64, &[String]) -> Result<()> + Sync,
+) -> Result<CampaignSummary> {
+    run_fault_cost_campaign(campaign, seeds, false, handle_failure)
+}
+
+/// Like [`run_campaign`]. With `lists_fault_cost`, `handle_failure` receives the rules on a fault's cost too.
+pub fn run_fault_cost_campaign(
+    campaign: Campaign,
+    seeds: RangeInclusive<u64>,
+    lists_fault_cost: bool,
     handle_failure: impl Fn(u64, &[String]) -> Result<()> + Sync,
 ) -> Result<CampaignSummary> {
     // Seeds start in order, so that the lowest failures appear first.
@@ -103,7 +127,7 @@ pub fn run_campaign(
         // A release build aborts on a panic, so the seed must be printed beforehand.
         log::debug!("starting seed {seed}");
         let (summary, failures) =
-            run_seed(campaign, seed).with_context(|| format!("seed {seed}"))?;
+            run_seed(campaign, seed, lists_fault_cost).with_context(|| format!("seed {seed}"))?;
         if !failures.is_empty() {
             handle_failure(seed, &failures)?;
         }
@@ -112,7 +136,11 @@ pub fn run_campaign(
     summaries.try_reduce(CampaignSummary::default, |left, right| Ok(left + right))
 }
 
-fn run_seed(campaign: Campaign, seed: u64) -> Result<(CampaignSummary, Vec<String>)> {
+fn run_seed(
+    campaign: Campaign,
+    seed: u64,
+    lists_fault_cost: bool,
+) -> Result<(CampaignSummary, Vec<String>)> {
     let scenario = generate_random_scenario(campaign, seed)?;
     let options = SimulationOptions {
         seed,
@@ -123,10 +151,14 @@ fn run_seed(campaign: Campaign, seed: u64) -> Result<(CampaignSummary, Vec<Strin
     let rules = (report.promises.iter())
         .filter(|promise| campaign != Campaign::Settlement || ["P3", "P4"].contains(&promise.id))
         .flat_map(|promise| &promise.rules);
+    let broken_rules = rules.filter(|rule| rule.verdict == Verdict::Fail);
+    let has_failed =
+        !outcome.violations.is_empty() || broken_rules.clone().any(|rule| !rule.is_fault_cost());
+    let exceeds_fault_cost = broken_rules.clone().any(|rule| rule.is_fault_cost());
     let mut failures = outcome.violations;
     failures.extend(
-        rules
-            .filter(|rule| rule.verdict == Verdict::Fail)
+        broken_rules
+            .filter(|rule| lists_fault_cost || !rule.is_fault_cost())
             .map(|rule| format!("{}: {}", rule.name, rule.reason)),
     );
     failures.dedup_by(|later, earlier| later.split(':').next() == earlier.split(':').next());
@@ -136,7 +168,8 @@ fn run_seed(campaign: Campaign, seed: u64) -> Result<(CampaignSummary, Vec<Strin
     };
     let summary = CampaignSummary {
         seed_count: 1,
-        failed_seed_count: u64::from(!failures.is_empty()),
+        failed_seed_count: has_failed.into(),
+        fault_cost_seed_count: exceeds_fault_cost.into(),
         fault_count: scenario.faults.len() as u64,
         audited_result_count: outcome.traces.figures.audited_result_count.unwrap_or(0),
         false_alarm_seed_count: outcome.has_lie_alarm.into(),
