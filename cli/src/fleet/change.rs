@@ -10,10 +10,10 @@ use nexbridge_fleet::change::{Change, list_underconnected_sites};
 use nexbridge_fleet::enrollment::read_enrollment;
 use nexbridge_fleet::host::remove_retired_nodes;
 use nexbridge_fleet::price::parse_price;
-use nexbridge_fleet::version_1::is_version_1;
 use nexbridge_fleet::{
     FleetDirectory, FleetSettings, generate_secret_key, read_current_manifest, write_secret_key,
 };
+use nexbridge_migration::manifest::version_1::is_version_1;
 use nexbridge_settlement::Schedule;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{FleetTime, Member, NodeId};

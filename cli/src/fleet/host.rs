@@ -7,8 +7,8 @@ use nexbridge_fleet::host::{
     HostPlan, READY_MESSAGE, detach_from_terminal, find_supervisor, remove_retired_nodes,
     restart_processes, run_supervisor, start_supervisor, stop_supervisor, wait_until,
 };
-use nexbridge_fleet::version_1::is_version_1;
 use nexbridge_fleet::{FleetDirectory, read_current_manifest};
+use nexbridge_migration::manifest::version_1::is_version_1;
 use nexbridge_types::{GatewaySet, NodeId};
 use std::io::Write;
 use std::os::unix::process::CommandExt;

@@ -1,8 +1,8 @@
 //! Key and manifest files. Each starts with the line `nexbridge <kind> v<version>`.
 
 use crate::validate::{validate_manifest, validate_node_manifest};
-use crate::{version_1, version_2, version_3};
 use anyhow::{Context, Result, bail, ensure};
+use nexbridge_migration::manifest::{version_1, version_2, version_3};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::{Signable, Signature, is_valid_signature};
 use nexbridge_types::{FleetParameters, Manifest, NodeManifest, SecretKey, Signed};

@@ -18,9 +18,6 @@ mod test_fleet;
 pub mod topology;
 pub mod update;
 pub mod validate;
-pub mod version_1;
-mod version_2;
-mod version_3;
 
 pub use authority::read_current_manifest;
 pub use build::{DEFAULT_GATEWAY_COUNT, FleetSettings, build_manifest};

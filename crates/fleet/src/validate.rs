@@ -1,8 +1,8 @@
 //! Structural rules of manifests.
 
 use crate::topology::{estimate_diameter, graph::Graph};
-use crate::version_1::is_version_1;
 use anyhow::{Context, Result, ensure};
+use nexbridge_migration::manifest::version_1::is_version_1;
 use nexbridge_tables::{Link, MAX_SITE_COUNT};
 use nexbridge_types::manifest::{MAX_LINK_COUNT, MAX_PRICE_MICROS_PER_KWH};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;

@@ -2,3 +2,4 @@
 //! encodings, so no field may change. The crate that owns a file chooses the layout by the file's version.
 
 pub mod ledger;
+pub mod manifest;

@@ -2,8 +2,8 @@
 
 use super::ManifestUpdate;
 use crate::files::Format;
-use crate::{version_1, version_2, version_3};
 use anyhow::{Context, Result, ensure};
+use nexbridge_migration::manifest::{version_1, version_2, version_3};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{FleetParameters, Level, SUPPORTED_LEVELS, SecretKey, Signed};

@@ -4,6 +4,7 @@
 //! fetches missing ones from its neighbors, and applies each to its own excerpt.
 
 mod delta;
+mod earlier_versions;
 mod envelope;
 mod key_tracker;
 mod message;

@@ -6,7 +6,7 @@ use super::site_queue::SiteQueue;
 use super::state_witness::MEMORY_DIRECTORY;
 use super::step_latency::StepLatency;
 use nexbridge_fleet::update::ManifestStore;
-use nexbridge_fleet::version_1::is_version_1;
+use nexbridge_migration::manifest::version_1::is_version_1;
 use nexbridge_node::{RuntimeHandle, read_clock, read_wall_clock};
 use nexbridge_settlement::Period;
 use nexbridge_settlement::gateway::{Pool, PoolStatus, build_withdrawal};

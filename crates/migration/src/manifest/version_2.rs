@@ -1,49 +1,54 @@
-//! The layouts of version 1 manifests and updates. Their signatures cover these encodings, so no
-//! field may change.
+//! The layouts of version 2 manifests and updates, which have no [`RevisionRecord`]s. Their signatures
+//! cover these encodings, so no field may change.
+//!
+//! [`RevisionRecord`]: nexbridge_types::manifest::RevisionRecord
 
-use crate::update::VerifiedUpdate;
 use nexbridge_types as current;
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::manifest::Finish;
+use nexbridge_types::manifest::{Finish, FormerMember, WeightChange};
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{Energy, FleetTime, GatewaySet, Nameplate, NodeId, Power, PublicKeys};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
-
-/// Whether `parameters` come from a version 1 file. Such a fleet settles nothing until
-/// `fleet upgrade` has added the gateways' keys.
-pub fn is_version_1(parameters: &current::FleetParameters) -> bool {
-    parameters.gateway_keys.is_empty()
-}
+use std::num::NonZeroU32;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FleetParameters {
+pub struct FleetParameters {
     fleet_id: [u8; 16],
     revision: u64,
     authority_key: SignerKey,
     operator_keys: Vec<SignerKey>,
     gateways: GatewaySet,
+    gateway_keys: Vec<SignerKey>,
+    waived_gateways: GatewaySet,
+    log_generation: u32,
     site_count: u32,
     total_capacity: Energy,
     total_rating: Power,
     site_diameter: u32,
     settlement_origin: FleetTime,
     settlement_interval_s: u32,
+    period_interval_count: Option<NonZeroU32>,
+    period_end_revision: u64,
     tariff_micros_per_kwh: i64,
+    throughput_price_micros_per_kwh: i64,
     finish: Finish,
     epoch_period_ms: u32,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Member {
+pub struct Member {
     id: NodeId,
     keys: PublicKeys,
     address: Option<SocketAddr>,
     nameplate: Nameplate,
+    earlier_nameplate: Option<Nameplate>,
+    is_retiring: bool,
+    weight_changes: Vec<WeightChange>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Manifest {
+pub struct Manifest {
     parameters: FleetParameters,
     members: Vec<Member>,
     links: Vec<(NodeId, NodeId)>,
@@ -52,35 +57,35 @@ pub(crate) struct Manifest {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct NodeManifest {
+pub struct NodeManifest {
     parameters: FleetParameters,
     member: Member,
     neighbors: Vec<Member>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ManifestUpdate {
-    parameters: FleetParameters,
-    previous_digest: [u8; 32],
-    members: Vec<Member>,
-    removed_members: Vec<NodeId>,
-    added_links: Vec<(NodeId, NodeId)>,
-    removed_links: Vec<(NodeId, NodeId)>,
+pub struct ManifestUpdate {
+    pub parameters: FleetParameters,
+    pub previous_digest: [u8; 32],
+    pub members: Vec<Member>,
+    pub removed_members: Vec<NodeId>,
+    pub added_links: Vec<(NodeId, NodeId)>,
+    pub removed_links: Vec<(NodeId, NodeId)>,
 }
 
 impl Signable for Manifest {
-    const DOMAIN: &'static str = "nexbridge manifest v1\0";
+    const DOMAIN: &'static str = "nexbridge manifest v2\0";
 }
 
 impl Signable for NodeManifest {
-    const DOMAIN: &'static str = "nexbridge node manifest v1\0";
+    const DOMAIN: &'static str = "nexbridge node manifest v2\0";
 }
 
 impl Signable for ManifestUpdate {
-    const DOMAIN: &'static str = "nexbridge manifest update v1\0";
+    const DOMAIN: &'static str = "nexbridge manifest update v2\0";
 }
 
-/// A field that version 1 lacks takes its `Default`.
+/// A field that version 2 lacks takes its `Default`.
 impl From<FleetParameters> for current::FleetParameters {
     fn from(old: FleetParameters) -> Self {
         Self {
@@ -89,13 +94,19 @@ impl From<FleetParameters> for current::FleetParameters {
             authority_key: old.authority_key,
             operator_keys: old.operator_keys,
             gateways: old.gateways,
+            gateway_keys: old.gateway_keys,
+            waived_gateways: old.waived_gateways,
+            log_generation: old.log_generation,
             site_count: old.site_count,
             total_capacity: old.total_capacity,
             total_rating: old.total_rating,
             site_diameter: old.site_diameter,
             settlement_origin: old.settlement_origin,
             settlement_interval_s: old.settlement_interval_s,
+            period_interval_count: old.period_interval_count,
+            period_end_revision: old.period_end_revision,
             tariff_micros_per_kwh: old.tariff_micros_per_kwh,
+            throughput_price_micros_per_kwh: old.throughput_price_micros_per_kwh,
             finish: old.finish,
             epoch_period_ms: old.epoch_period_ms,
             ..Self::default()
@@ -105,17 +116,21 @@ impl From<FleetParameters> for current::FleetParameters {
 
 impl From<Member> for current::Member {
     fn from(old: Member) -> Self {
-        Self::new(old.id, old.keys, old.address, old.nameplate)
+        Self {
+            earlier_nameplate: old.earlier_nameplate,
+            is_retiring: old.is_retiring,
+            weight_changes: old.weight_changes,
+            ..Self::new(old.id, old.keys, old.address, old.nameplate)
+        }
     }
 }
 
 impl From<Manifest> for current::Manifest {
     fn from(old: Manifest) -> Self {
-        let convert_former =
-            |(member, last_revision): (Member, u64)| current::manifest::FormerMember {
-                member: member.into(),
-                last_revision,
-            };
+        let convert_former = |(member, last_revision): (Member, u64)| FormerMember {
+            member: member.into(),
+            last_revision,
+        };
         Self {
             parameters: old.parameters.into(),
             members: old.members.into_iter().map(Into::into).collect(),
@@ -133,19 +148,5 @@ impl From<NodeManifest> for current::NodeManifest {
             member: old.member.into(),
             neighbors: old.neighbors.into_iter().map(Into::into).collect(),
         }
-    }
-}
-
-impl From<ManifestUpdate> for VerifiedUpdate {
-    fn from(old: ManifestUpdate) -> Self {
-        let update = crate::update::ManifestUpdate {
-            parameters: old.parameters.into(),
-            members: old.members.into_iter().map(Into::into).collect(),
-            removed_members: old.removed_members,
-            added_links: old.added_links,
-            removed_links: old.removed_links,
-            ..Default::default()
-        };
-        Self::new(update, old.previous_digest)
     }
 }
