@@ -10,7 +10,7 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, Route, expect, sync_playwright
 
 from running_fleet import BINARY, SITE_COUNT, TIMEOUT_S, Fleet, run_fleet
 
@@ -220,3 +220,52 @@ def test_report_names_faulted_nodes_marks_the_failure_and_fits_a_phone(
     expect(page.get_by_role("cell", name="3 5-6 g0")).to_be_visible()
     expect(page.locator("svg .violation").first).to_contain_text(re.compile("P1.* 12"))
     assert_fits_phone(page)
+
+
+def test_chart_of_the_selected_range_returns_with_the_back_button(
+    page: Page, tmp_path: Path
+) -> None:
+    with run_fleet(tmp_path) as fleet:
+        page.goto(fleet.url)
+        page.select_option("#range", "3600")
+        expect(page.locator("#chart .commanded")).to_have_count(1)
+        page.goto(f"{fleet.url}/v1/status")
+        # The browser restores the selection without a change event, while the first request is pending.
+        pending_routes: list[Route] = []
+        page.route("**/*duration_s=300", lambda route: pending_routes.append(route))
+        page.go_back()
+        expect(page.locator("#range")).to_have_value("3600")
+        expect(page.locator("#commanded .value")).to_have_text("None")
+        for route in pending_routes:
+            route.continue_()
+        expect(page.locator("#chart .commanded")).to_have_count(1)
+        expect(page.locator(".stale")).to_have_count(0)
+
+
+def test_outage_of_ten_minutes_is_a_band_in_the_chart_of_a_day_on_a_phone(
+    page: Page, tmp_path: Path
+) -> None:
+    # The gateway is down in steps 100 to 103, cut off in 300 to 303, and restarts in step 500.
+    unmeasured_s = {500: 5} | dict.fromkeys(range(300, 304), 144)
+    samples = [
+        {
+            "time_ms": 144_000 * index,
+            "commanded_w": 5_000,
+            "delivered_w": None if unmeasured_s.get(index) == 144 else 4_900,
+            "unmeasured_s": unmeasured_s.get(index, 0),
+        }
+        for index in [*range(100), *range(104, 600)]
+    ]
+    with run_fleet(tmp_path) as fleet:
+        page.set_viewport_size({"width": 360, "height": 740})
+        page.route("**/*duration_s=86400", lambda route: route.fulfill(json=samples))
+        page.goto(fleet.url)
+        page.select_option("#range", "86400")
+        bands = page.locator("#chart .unmeasured")
+        expect(bands).to_have_count(3)
+        expect(bands.first).to_have_text(re.compile("04:00:00 to .* 04:09:36"))
+        for band in bands.all():
+            box = band.bounding_box()
+            assert box is not None and box["width"] >= 4 and box["height"] > 200
+        expect(page.locator(".legend")).to_contain_text("No figures")
+        assert_fits_phone(page)

@@ -6,6 +6,8 @@ import { formatQuantity, formatTime } from "./format.js";
 const MAX_SAMPLE_COUNT = 600;
 const TIME_STEPS_S = [15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 43_200, 86_400];
 const MIN_LABEL_SPACING = 90;
+/** In pixels. Ten minutes of a day are under 2 pixels on a phone. */
+const MIN_BAND_WIDTH = 5;
 const MARGIN = { left: 70, right: 12, top: 12, bottom: 24 };
 
 /**
@@ -36,6 +38,25 @@ function computePowerTicks(values) {
 }
 
 /**
+ * Returns the maximal runs of steps that have no sample, or seconds without figures.
+ * @param {PowerSample[]} samples Oldest first.
+ * @param {number} stepMs
+ */
+function listUnmeasuredRanges(samples, stepMs) {
+  /** @type {{startMs: number, endMs: number}[]} */
+  const ranges = [];
+  let measuredUntilMs = samples[0].time_ms;
+  for (const { time_ms: timeMs, delivered_w: deliveredW, unmeasured_s: unmeasuredS } of samples) {
+    if (deliveredW === null || unmeasuredS > 0) continue;
+    if (timeMs > measuredUntilMs) ranges.push({ startMs: measuredUntilMs, endMs: timeMs });
+    measuredUntilMs = timeMs + stepMs;
+  }
+  const endMs = samples[samples.length - 1].time_ms;
+  if (endMs >= measuredUntilMs) ranges.push({ startMs: measuredUntilMs, endMs });
+  return ranges;
+}
+
+/**
  * @param {Element} svg
  * @param {PowerSample[]} samples Oldest first.
  * @param {number} spanMs
@@ -45,8 +66,7 @@ export function drawChart(svg, samples, spanMs) {
   const right = svg.clientWidth - MARGIN.right;
   const bottom = svg.clientHeight - MARGIN.bottom;
   const endMs = samples[samples.length - 1].time_ms;
-  // A line is interrupted where the gateway recorded nothing, or had no figures.
-  const maxGapMs = 1000 * Math.ceil(spanMs / MAX_SAMPLE_COUNT / 1000);
+  const sampleStepMs = 1000 * Math.ceil(spanMs / MAX_SAMPLE_COUNT / 1000);
   const ticks = computePowerTicks(samples.flatMap((sample) => [sample.commanded_w, sample.delivered_w ?? 0]));
   const powerRange = ticks[ticks.length - 1] - ticks[0];
   const getX = (/** @type {number} */ timeMs) => right - ((endMs - timeMs) / spanMs) * (right - MARGIN.left);
@@ -62,6 +82,15 @@ export function drawChart(svg, samples, spanMs) {
     const position = { x: getX(timeMs), y: bottom + 20, "text-anchor": "middle" };
     shapes.push(createShape("text", position, formatTime(timeMs).slice(11)));
   }
+  for (const range of listUnmeasuredRanges(samples, sampleStepMs)) {
+    const [startX, endX] = [range.startMs, range.endMs].map((timeMs) => Math.max(getX(timeMs), MARGIN.left));
+    const width = Math.max(endX - startX, MIN_BAND_WIDTH);
+    const bounds = { x: (startX + endX - width) / 2, y: MARGIN.top, width, height: bottom - MARGIN.top };
+    const band = createShape("rect", { class: "unmeasured", ...bounds });
+    const title = `Figures are missing from ${formatTime(range.startMs)} to ${formatTime(range.endMs)}`;
+    band.append(createShape("title", {}, title));
+    shapes.push(band);
+  }
   for (const series of /** @type {const} */ (["delivered", "commanded"])) {
     let previousMs = -Infinity;
     let path = "";
@@ -71,7 +100,7 @@ export function drawChart(svg, samples, spanMs) {
       const isIncomplete = series === "delivered" && sample.unmeasured_s > 0;
       const point = `${getX(sample.time_ms)},${getY(powerW)}`;
       // A segment without length is drawn as a dot.
-      path += isIncomplete || sample.time_ms - previousMs > maxGapMs ? `M${point}h0` : `L${point}`;
+      path += isIncomplete || sample.time_ms - previousMs > sampleStepMs ? `M${point}h0` : `L${point}`;
       previousMs = isIncomplete ? -Infinity : sample.time_ms;
     }
     shapes.push(createShape("path", { class: series, d: path }));

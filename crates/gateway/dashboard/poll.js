@@ -34,6 +34,7 @@ export function pollResource({ selector, getPath, getPeriodMs, handleBody, handl
   let loadedPath = getPath();
   let hasFailed = false;
   let timer = 0;
+  let requestCount = 0;
 
   function checkAge() {
     const ageMs = Math.abs(Date.now() - (loadedAtMs ?? startedAtMs));
@@ -47,16 +48,20 @@ export function pollResource({ selector, getPath, getPeriodMs, handleBody, handl
     if (isStale) handleStale?.();
   }
 
+  /** @returns {Promise<void>} */
   async function loadResource() {
     const path = getPath();
+    const requestNumber = ++requestCount;
     const requestedAtMs = Date.now();
     // `location.origin` has no credentials, which `fetch` refuses in a URL.
     const url = new URL(path, location.origin + location.pathname);
     const body = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })
       .then((response) => (response.ok ? response.json() : null))
       .catch(() => null);
-    // The request for the new path schedules the next one.
-    if (path !== getPath()) return;
+    // The newest request schedules the next one.
+    if (requestNumber !== requestCount) return;
+    // A browser restores the controls of a page from its session history without a `change` event.
+    if (path !== getPath()) return loadResource();
     clearTimeout(timer);
     timer = setTimeout(loadResource, body === null ? RETRY_DELAY_MS : getPeriodMs());
     hasFailed = body === null;
