@@ -8,6 +8,7 @@
 
 use crate::history::History;
 use crate::limits::PowerRange;
+use nexbridge_types::battery::REVERT_TIMEOUT;
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, Power};
 use std::time::Duration;
@@ -61,6 +62,9 @@ pub(crate) struct MeterAligner {
     /// The same with the tail of a step.
     tail_window: Duration,
     writes: History<Write>,
+    /// The time of the newest write, and of the first since the inverter may last have reverted.
+    written_at: Instant,
+    written_since: Instant,
     newest_reading: f64,
     /// The powers that the battery was known to deliver at that reading.
     range: PowerRange,
@@ -92,6 +96,8 @@ impl MeterAligner {
             write_window,
             tail_window: measured_settling_time.max(write_window),
             writes: History::new(Write::default()),
+            written_at: Instant::default(),
+            written_since: Instant::default(),
             newest_reading: 0.0,
             range: PowerRange::from_point(0.0),
             on_ramp_since: None,
@@ -133,6 +139,9 @@ impl MeterAligner {
     }
 
     pub(crate) fn handle_write(&mut self, now: Instant, power: f64) {
+        if now - std::mem::replace(&mut self.written_at, now) > REVERT_TIMEOUT {
+            self.written_since = now;
+        }
         let previous = self.writes.get_newest_value();
         let mut write = Write { power, ..previous };
         if let Some(rate) = self.max_ramp_w_per_s {
@@ -192,6 +201,13 @@ impl MeterAligner {
     pub(crate) fn is_off_ramp(&self, started_at: Instant) -> bool {
         self.max_ramp_w_per_s.is_some()
             && (self.on_ramp_since).is_none_or(|since| since > started_at - READING_AGE)
+    }
+
+    /// Whether the inverter may have reverted since the window of the epoch that started at `started_at` began, as
+    /// during a pause of this process. The writes then do not determine its power.
+    pub(crate) fn has_write_gap(&self, now: Instant, started_at: Instant) -> bool {
+        now - self.written_at > REVERT_TIMEOUT
+            || self.written_since > started_at - READING_AGE - self.delay
     }
 
     /// Returns the mean of the writes in effect during the window of the epoch that started at `started_at`. One for

@@ -22,7 +22,10 @@ impl Controller {
             return 0.0;
         };
         let meter = &self.device.meter;
-        if !reading.is_operating || meter.is_off_ramp(started_at) {
+        if !reading.is_operating
+            || meter.is_off_ramp(started_at)
+            || meter.has_write_gap(now, started_at)
+        {
             return reading.power.0 as f64;
         }
         let written = meter.compute_mean_write(started_at, |time, target| {
@@ -349,6 +352,24 @@ mod tests {
                 (lowest_w..=500_000).contains(&power_w),
                 "{power_w} W at {now:?}"
             );
+        }
+    }
+
+    /// Without a watchdog, the inverter keeps the last write during the pause.
+    #[test]
+    fn site_that_resumes_reports_its_reading_and_not_the_write_before_its_pause() {
+        for (pause_ms, metered_w) in [(30_000, 0), (3_000, 0), (1_500, 0), (30_000, 100_000)] {
+            let mut controller = start_site(100_000);
+            let resumed_at = Instant(20_000_000) + Duration::from_millis(pause_ms);
+            controller.discard_leases();
+            controller.poll_write(resumed_at, TARGET);
+            for step in 0..12 {
+                let now = resumed_at + Duration::from_millis(10 + 250 * step);
+                let expected_w = if step == 0 { metered_w } else { 0 };
+                read_and_write(&mut controller, now, expected_w);
+                let power_w = i64::from(build_report(&mut controller, now));
+                assert_eq!(power_w, expected_w, "step {step} after {pause_ms} ms");
+            }
         }
     }
 }
