@@ -103,7 +103,7 @@ fn sum_power_rows(export: &[u8], range_ms: Range<i64>, command_w: &mut i64) -> R
     Ok(sums)
 }
 
-/// Writes the hours of `export` that start at `from_ms` or later. `export` also has the earlier ones, because an
+/// Writes the hours of `export` that end after `from_ms`. `export` also has the earlier ones, because an
 /// outage may have begun there. `fetch_power` returns the merged power rows of a range, and `now_ms` ends the last one.
 pub(super) fn write_scores(
     export: &[u8],
@@ -117,6 +117,7 @@ pub(super) fn write_scores(
         let row: ScoreRow = row?;
         hours.push((parse_row_time(&row.time)?, row));
     }
+    let from_ms = from_ms.saturating_sub(HOUR_MS - 1);
     let first_index = hours.partition_point(|(start_ms, _)| *start_ms < from_ms);
     let lookback_index =
         (hours[..first_index].iter()).rposition(|(_, row)| row.get_measured_s() > 0);
@@ -204,5 +205,12 @@ mod tests {
             ];
             assert_eq!(compute_scores(&[3_000, 0, 900], 7_200, &spans), [expected]);
         }
+    }
+
+    #[test]
+    fn range_that_starts_within_an_hour_has_that_hour() {
+        let spans = [(0..7_200, "1000,1000,0,1")];
+        let rows = compute_scores(&[3_600, 3_599], 4_000, &spans);
+        assert_eq!(rows, ["1,1,0,3599,0"]);
     }
 }

@@ -466,7 +466,12 @@ impl HistoryReader {
                 ORDER BY time_ms, rowid LIMIT {EXPORT_PAGE_ROW_COUNT}"
         ))?;
         let column_count = query.column_count();
-        let mut position = cursor.unwrap_or(ExportCursor(range_ms.start, i64::MIN));
+        // A score belongs to every range that overlaps its hour.
+        let start_ms = match table {
+            HistoryTable::Scores => range_ms.start.saturating_sub(HOUR_MS as i64 - 1),
+            _ => range_ms.start,
+        };
+        let mut position = cursor.unwrap_or(ExportCursor(start_ms, i64::MIN));
         let mut rows = query.query([position.0, position.1, range_ms.end])?;
         let mut row_count = 0;
         while let Some(row) = rows.next()? {

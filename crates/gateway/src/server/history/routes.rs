@@ -119,7 +119,7 @@ pub struct ExportParameters {
     /// `power` by default.
     #[param(inline)]
     table: Option<HistoryTable>,
-    /// Inclusive; the oldest row by default.
+    /// Inclusive; the oldest row by default. `scores` start with the hour that contains it.
     from_ms: Option<i64>,
     /// Exclusive; the time of the request by default.
     to_ms: Option<i64>,

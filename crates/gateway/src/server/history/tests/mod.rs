@@ -331,3 +331,18 @@ fn rows_that_a_fast_clock_has_dated_block_and_delete_no_measurement() {
         );
     }
 }
+
+#[test]
+fn export_of_a_part_of_an_hour_has_the_score_of_that_hour() {
+    let directory = tempfile::tempdir().unwrap();
+    let records = [0, 1, 2].map(|hour| build_status(START_MS + hour * HOUR_MS, 0, Some(0)));
+    let mut writer = HistoryWriter::open(directory.path(), Arc::default()).unwrap();
+    writer.append_records(&records).unwrap();
+    let start_ms = (START_MS + HOUR_MS + 600_000) as i64;
+    let (page, _) = HistoryReader::new(directory.path())
+        .export_page(HistoryTable::Scores, &(start_ms..start_ms + 180_000), None)
+        .unwrap();
+    let page = String::from_utf8(page).unwrap();
+    let times = Vec::from_iter(page.lines().skip(1).map(|row| &row[..16]));
+    assert_eq!(times, ["2027-01-15T09:00"]);
+}
