@@ -1,5 +1,6 @@
 //! `nexbridge history`.
 
+mod commands;
 mod merge;
 mod scores;
 
@@ -71,7 +72,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         export_merged_table(&client, &sources, table, range_ms, &mut export).map(|()| export)
     };
     let outcome = match table {
-        HistoryTable::Power if sources.len() > 1 => {
+        HistoryTable::Power | HistoryTable::Commands if sources.len() > 1 => {
             export_merged_table(&client, &sources, table, range_ms.clone(), StandardOutput)
         }
         HistoryTable::Scores if sources.len() > 1 => {
@@ -113,7 +114,10 @@ fn export_merged_table(
                 scope.spawn(move || client.export_history(*index, table, range_ms, &mut writer)),
             );
         }
-        let merge_outcome = merge::merge_exports(table, exports, output);
+        let merge_outcome = match table {
+            HistoryTable::Commands => commands::merge_commands(exports, output),
+            _ => merge::merge_exports(table, exports, output),
+        };
         for (thread, (index, source)) in threads.into_iter().zip(sources) {
             match thread.join().expect("an export does not panic") {
                 // A failed merge has closed the pipes. Any other error may be the cause of its failure.

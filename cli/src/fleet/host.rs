@@ -170,16 +170,18 @@ fn wait_for_sites(plan: &HostPlan, gateways: GatewaySet, timeout: Duration) -> a
         urls,
         ..ClientOptions::default()
     })?;
+    // A gateway refuses setpoints until a round of its own has given it the fleet time.
     let is_ready = || {
-        let status = client.fetch_best_status();
-        Ok(status.is_ok_and(|(_, status)| {
-            status.holds_command && status.reachable_site_count >= Some(site_count)
+        Ok(client.fetch_all_statuses().into_iter().all(|status| {
+            status.is_ok_and(|status| {
+                status.holds_command && status.reachable_site_count >= Some(site_count)
+            })
         }))
     };
     println!("Waiting up to {timeout:?} until {site_count} sites are reachable.");
     if !wait_until(timeout, is_ready)? {
         eprintln!(
-            "warning: after {timeout:?}, no gateway reports {site_count} reachable sites; see `nexbridge status`"
+            "warning: after {timeout:?}, not every gateway reports {site_count} reachable sites; see `nexbridge status`"
         );
     }
     Ok(())
