@@ -15,5 +15,6 @@ mod pool;
 mod prices;
 mod setpoints;
 mod station;
+mod status;
 #[path = "../support/mod.rs"]
 mod support;

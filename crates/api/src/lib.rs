@@ -285,9 +285,9 @@ pub struct SettlementProgress {
     pub interval_s: u32,
     /// The newest interval that had been over for 10 s when the sites were last counted.
     pub due_interval: Option<u64>,
-    /// Sites that had saved `due_interval` on all of their links.
+    /// Sites that have saved `due_interval` on all of their links, reachable or not.
     pub saved_site_count: u32,
-    /// Sites that were reachable then.
+    /// The same plus the reachable sites that had not.
     pub counted_site_count: u32,
     /// The newest interval that every reachable site has saved on all of its links.
     pub newest_saved_interval: Option<u64>,
@@ -473,6 +473,7 @@ pub enum EventKind {
     CommandLost,
     CommandHeld,
     ShortfallStarted,
+    ShortfallGrew,
     ShortfallEnded,
     SitesUnreachable,
     SitesOfflineForMaintenance,

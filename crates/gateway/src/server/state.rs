@@ -14,6 +14,7 @@ use nexbridge_fleet::update::ManifestStore;
 use nexbridge_membership::CensusResult;
 use nexbridge_node::{RuntimeHandle, StopHandle, read_clock};
 use nexbridge_protocol::{Counters, Node};
+use nexbridge_settlement::Interval;
 use nexbridge_types::{
     Channel, FleetTime, Instant, PublicKeys, Service, ServiceEvent, ServiceOutput,
 };
@@ -209,7 +210,8 @@ impl GatewayState {
         drop(self.storage_requests.try_send(StorageRequest::SaveState));
     }
 
-    pub fn handle_census(&self, result: CensusResult) {
+    pub fn handle_census(self: &Arc<Self>, result: CensusResult) {
+        let (interval, saved_site_count) = (result.interval, result.summary.saved_site_count);
         let manifest = self
             .manifests
             .get_manifest()
@@ -220,6 +222,20 @@ impl GatewayState {
         events
             .into_iter()
             .for_each(|event| self.record_event(event));
+        if let Some(interval) = interval.and_then(|interval| interval.try_into().ok()) {
+            self.count_saved_sites(interval, saved_site_count);
+        }
+    }
+
+    /// Adds the unreachable sites, which no census counts, from their receipts in the settlement log.
+    fn count_saved_sites(self: &Arc<Self>, interval: Interval, reachable_count: u32) {
+        let (state, sites) = (self.clone(), self.lock_view().list_unreachable_sites());
+        if !sites.is_empty() {
+            (self.pool).count_settled_sites(sites, interval, move |count| {
+                (state.lock_view())
+                    .raise_saved_site_count(interval.into(), reachable_count + count);
+            });
+        }
     }
 }
 

@@ -1,12 +1,14 @@
 //! Turns changes of the status into events.
 
-use super::shortfall::{MeasuredCommand, SHORTFALL_DELAY, ShortfallTimer, Tolerance};
-use nexbridge_api::quantity::format_quantity;
+use super::shortfall::{MeasuredCommand, ShortfallTimer, Tolerance};
+use super::shortfall_log::ShortfallLog;
+use nexbridge_api::quantity::{format_quantity, format_time};
 use nexbridge_api::{Event, EventKind, Status};
 use nexbridge_commands::MAX_COMMAND_AGE;
 use nexbridge_commands::StopOrder;
 use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId, Power};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 /// Gateways that start together do not report each other as lost.
@@ -21,10 +23,8 @@ struct Absence {
 
 #[derive(Default)]
 pub(super) struct EventDetector {
-    /// The power of the unexpired setpoint, and its expiry.
+    /// The power of the setpoint that the events list as in force, and its expiry.
     setpoint: Option<(Power, FleetTime)>,
-    /// The command when the shortfall became persistent.
-    unmet_command_w: i64,
     revision: Option<u64>,
     /// The sequence of the stop that the events list as in force.
     pub stop_sequence: Option<u64>,
@@ -33,6 +33,7 @@ pub(super) struct EventDetector {
     holds_command: Option<bool>,
     absent_gateways: BTreeMap<String, Absence>,
     pub shortfall: ShortfallTimer,
+    shortfall_log: ShortfallLog,
     /// The time of the newest status.
     time: FleetTime,
     pending_events: Vec<Event>,
@@ -115,21 +116,43 @@ impl EventDetector {
         }
     }
 
-    /// Takes the power and the expiry of the setpoint that is in force at `time`.
-    pub fn handle_setpoint(&mut self, time: FleetTime, setpoint: Option<(Power, FleetTime)>) {
-        match (std::mem::replace(&mut self.setpoint, setpoint), setpoint) {
-            (Some((_, expires_at)), None) => {
-                let kind = EventKind::SetpointExpired;
-                self.add_event_at(time.min(expires_at), kind, "The setpoint expired");
+    /// Takes the power and the expiry of the setpoint that this gateway holds at `time`. It has received every setpoint
+    /// of `observed`. Outside that range, a setpoint that expires here may have been renewed in the fleet.
+    pub fn handle_setpoint(
+        &mut self,
+        time: FleetTime,
+        setpoint: Option<(Power, FleetTime)>,
+        observed: Option<Range<FleetTime>>,
+    ) {
+        if let Some((_, end)) = &mut self.setpoint
+            && (setpoint.is_none() || *end < time)
+        {
+            *end = time.min(*end);
+            let end = *end;
+            if let Some(observed) = observed {
+                let is_observed = observed.start <= end;
+                if is_observed && (setpoint.is_some() || end <= observed.end) {
+                    self.add_expiry(end, "The setpoint expired".into());
+                } else if !is_observed && setpoint.is_none() && !observed.is_empty() {
+                    let end = format_time(end.0);
+                    let message = format!(
+                        "The setpoint expired at {end} or later, while this gateway could miss renewals"
+                    );
+                    self.add_expiry(time, message);
+                }
             }
-            (previous, Some((power, _)))
-                if previous.is_none_or(|(previous, end)| previous != power || end < time) =>
-            {
-                let message = format!("Setpoint {}", format_quantity(power.0, "W"));
-                self.add_event_at(time, EventKind::SetpointChanged, message);
-            }
-            _ => {}
         }
+        if let Some((power, end)) = setpoint
+            && (self.setpoint.replace((power, end))).is_none_or(|(previous, _)| previous != power)
+        {
+            let message = format!("Setpoint {}", format_quantity(power.0, "W"));
+            self.add_event_at(time, EventKind::SetpointChanged, message);
+        }
+    }
+
+    fn add_expiry(&mut self, time: FleetTime, message: String) {
+        self.setpoint = None;
+        self.add_event_at(time, EventKind::SetpointExpired, message);
     }
 
     pub fn handle_stale_figures(&mut self, since: FleetTime) {
@@ -193,29 +216,13 @@ impl EventDetector {
             is_settling: status.is_settling,
         };
         let is_met = tolerance.meets_command(Power(delivered_w), command.power);
-        let was_persistent = self.shortfall.is_persistent;
         self.shortfall.add_sample(now, command, is_met);
+        let shortfall = (!is_met).then_some(Power(shortfall_w));
         let is_persistent = self.shortfall.is_persistent;
-        if is_persistent == was_persistent {
-            return;
-        }
-        if is_persistent {
-            self.unmet_command_w = command_w;
-        }
-        let unmet_command = format_quantity(self.unmet_command_w, "W");
-        if is_persistent {
-            let shortfall = format_quantity(shortfall_w, "W");
-            let message =
-                format!("Shortfall for {SHORTFALL_DELAY:?}: {shortfall} of {unmet_command}");
-            self.add_event(EventKind::ShortfallStarted, message);
-        } else if command_w == self.unmet_command_w {
-            self.add_event(
-                EventKind::ShortfallEnded,
-                "Delivered power matches the command again",
-            );
-        } else {
-            let message = format!("The command of {unmet_command} ended without being met");
-            self.add_event(EventKind::ShortfallEnded, message);
+        if let Some((kind, message)) =
+            (self.shortfall_log).add_sample(now, command, shortfall, is_persistent)
+        {
+            self.add_event(kind, message);
         }
     }
 }
@@ -289,15 +296,19 @@ mod tests {
     #[test]
     fn end_of_an_unmet_command_is_no_recovery() {
         for (powers_w, expected_message) in [
-            ((0, 0), "The command of 5 kW ended without being met"),
-            ((5_000, 5_000), "Delivered power matches the command again"),
+            ((0, 0), "The command of 5 kW ended without being met."),
+            (
+                (5_000, 5_000),
+                "Delivered power matches the command of 5 kW again.",
+            ),
         ] {
             let mut detector = EventDetector::default();
             detect_events(&mut detector, 0, 3, (5_000, 0));
             detect_events(&mut detector, 10, 3, (5_000, 0));
             detect_events(&mut detector, 11, 3, (powers_w.0, 2_000));
             let events = detect_events(&mut detector, 12, 3, powers_w);
-            assert_eq!(events[0].message, expected_message);
+            let message = &events[0].message;
+            assert!(message.starts_with(expected_message), "{message}");
         }
     }
 }

@@ -7,6 +7,7 @@ mod events;
 mod integrity;
 mod roster;
 mod shortfall;
+mod shortfall_log;
 mod status;
 mod submission;
 
@@ -27,6 +28,7 @@ use nexbridge_types::{
 };
 use roster::Roster;
 use shortfall::MeasuredCommand;
+use std::ops::Range;
 use std::time::Duration;
 
 /// Figures are stale at an age of this many epoch periods plus twice the usual age of a result.
@@ -212,6 +214,7 @@ impl FleetView {
         result: CensusResult,
         manifest: &Manifest,
     ) -> Vec<Event> {
+        let previous = self.settlement.clone();
         self.settlement = SettlementProgress {
             due_interval: result.interval,
             saved_site_count: result.summary.saved_site_count,
@@ -219,12 +222,30 @@ impl FleetView {
             newest_saved_interval: result.summary.newest_saved_interval,
             ..self.settlement
         };
+        if let Some(interval) = previous.due_interval {
+            self.raise_saved_site_count(interval, previous.saved_site_count);
+        }
         let time = result.changed_at.unwrap_or(self.get_fleet_time(now));
         let events = result.sites.map_or(Vec::new(), |sites| {
             self.roster.apply_list(manifest, &sites, time)
         });
         self.roster.confirm_list(self.get_fleet_time(now));
         events
+    }
+
+    pub fn list_unreachable_sites(&self) -> Vec<NodeId> {
+        let outages = (self.roster.outages.iter()).filter(|outage| !outage.is_reachable);
+        outages.map(|outage| NodeId(outage.site_id)).collect()
+    }
+
+    /// Takes a number of sites that have saved `interval`, reachable or not. A saved interval stays saved.
+    pub fn raise_saved_site_count(&mut self, interval: u64, site_count: u32) {
+        let progress = &mut self.settlement;
+        if progress.due_interval == Some(interval) {
+            let absent_count = site_count.saturating_sub(progress.saved_site_count);
+            progress.saved_site_count += absent_count;
+            progress.counted_site_count += absent_count;
+        }
     }
 
     /// Copies the state that no service event reports. `wall_time` stands in until the node has the
@@ -256,7 +277,8 @@ impl FleetView {
             .filter(|(_, expires_at)| now < *expires_at)
             .map(|(setpoint, expires_at)| (setpoint.power, self.get_fleet_time(*expires_at)));
         let time = self.get_fleet_time(now);
-        self.event_detector.handle_setpoint(time, unexpired);
+        let observed = self.get_observed_range(now);
+        (self.event_detector).handle_setpoint(time, unexpired, observed);
         match &self.setpoint {
             Some((setpoint, expires_at)) if now < *expires_at => {
                 let lifetime_us = u64::from(setpoint.lifetime_ms) * 1000;
@@ -311,6 +333,15 @@ impl FleetView {
     pub fn get_fleet_time(&self, now: Instant) -> FleetTime {
         let (time, read_at) = self.clock;
         FleetTime((time.0).saturating_add_signed((now.0 as i64 - read_at.0 as i64) / 1000))
+    }
+
+    /// Returns the times of which this gateway has every setpoint, because it held the command throughout and a later
+    /// round has counted it.
+    fn get_observed_range(&self, now: Instant) -> Option<Range<FleetTime>> {
+        self.get_fresh_report(now)?;
+        let round = self.round.as_ref()?;
+        let started_at = round.received_at - round.report.age;
+        Some(self.get_fleet_time(round.held_since?)..self.get_fleet_time(started_at))
     }
 
     /// Returns the time from which the newest figures are not fresh.

@@ -6,7 +6,9 @@ use super::command::ReceiptReader;
 use super::prices::{PriceChange, PriceList, PriceOutcome};
 use super::replies::read_acknowledged_receipt;
 use super::store::Store;
-use super::tables::{HEADERS, PERIOD_RECEIPTS, PERIODS, RECEIPTS, read_last_receipt};
+use super::tables::{
+    HEADERS, PERIOD_RECEIPTS, PERIODS, RECEIPTS, read_decided_receipt, read_last_receipt,
+};
 use crate::{AcknowledgedReceipt, Certified, Header, Interval, Period, Price};
 use nexbridge_types::NodeId;
 use std::io;
@@ -27,6 +29,25 @@ impl<S: Store> Queries<'_, S> {
             .into_iter()
             .map(|header| self.certifier.certify(header))
             .collect()
+    }
+
+    /// Counts the `sites` for which the log has decided a receipt that covers `interval`.
+    pub fn count_settled_sites(&self, sites: &[NodeId], interval: Interval) -> io::Result<u32> {
+        let (store, mut site_count) = (self.certifier.store, 0);
+        for &site in sites {
+            let row = match read_last_receipt(store, site)? {
+                Some(row) if !row.is_decided => {
+                    let sequence = row.acknowledgement.sequence.saturating_sub(1);
+                    read_decided_receipt(store, site, sequence)?
+                }
+                row => row,
+            };
+            // The opening receipt, of sequence 0, covers no interval.
+            site_count += u32::from(row.is_some_and(|row| {
+                row.acknowledgement.sequence > 0 && row.acknowledgement.next_interval > interval
+            }));
+        }
+        Ok(site_count)
     }
 
     pub fn list_headers(

@@ -8,6 +8,7 @@ use nexbridge_api::settlement::SettlementStatus;
 use nexbridge_api::{Refusal, RefusalCode};
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_node::{RuntimeHandle, read_clock};
+use nexbridge_settlement::Interval;
 use nexbridge_settlement::gateway::{Pool, build_withdrawal};
 use nexbridge_types::{Channel, Instant, NodeId, SecretKey, Service, ServiceEvent, ServiceOutput};
 use std::collections::BTreeSet;
@@ -188,6 +189,22 @@ impl PoolHandle {
             status.description += &format!("; {message}");
         }
         status
+    }
+
+    /// Passes the number of `sites` that have settled `interval` to `handle_count`, on the pool's thread.
+    pub fn count_settled_sites(
+        &self,
+        sites: Vec<NodeId>,
+        interval: Interval,
+        handle_count: impl FnOnce(u32) + Send + 'static,
+    ) {
+        drop(self.inputs.send(Input::Job(Box::new(move |pool| {
+            let count = pool.run_query(|queries| queries.count_settled_sites(&sites, interval))?;
+            if let Some(count) = count {
+                handle_count(count);
+            }
+            Ok(())
+        }))));
     }
 
     /// Runs `job` on the pool's thread.

@@ -1,0 +1,45 @@
+//! Status and history, on real processes.
+
+use crate::harness::{TestFleet, assert_contains, wait_until};
+use nexbridge_api::Status;
+
+fn fetch_gateway_status(fleet: &TestFleet, index: u16) -> Option<Status> {
+    let port = fleet.first_port + index;
+    fleet.fetch_json(&format!("status --json --url http://127.0.0.1:{port}"))
+}
+
+#[test]
+fn every_gateway_takes_a_setpoint_as_soon_as_the_fleet_is_up() {
+    let fleet = TestFleet::create(6, "");
+    fleet.run("fleet up");
+    let output = fleet.run("setpoint 5MW --once");
+    assert!(!output.contains("refused"), "{output}");
+    wait_until("the command is stored", || {
+        fleet.run("history commands").contains(",5000000,")
+    });
+    assert_contains(&fleet.run("history commands"), &[",delivered"]);
+}
+
+#[test]
+fn paused_site_still_counts_as_having_saved_its_interval() {
+    let fleet = TestFleet::create(6, "--settlement-interval 20");
+    fleet.run("fleet up");
+    // The gateways count the sites only 10 s after the interval's end.
+    wait_until("site 4 has saved an interval", || {
+        fleet
+            .run("site status --data fleet/data/4")
+            .contains("saved until")
+    });
+    fleet.send_signal("4", "STOP");
+    for index in 0..3 {
+        wait_until("all six sites count as having saved", || {
+            fetch_gateway_status(&fleet, index).is_some_and(|status| {
+                status.unreachable_site_count == Some(1) && status.settlement.saved_site_count == 6
+            })
+        });
+    }
+    fleet.wait_for_status("site 4 has missed an interval", |status| {
+        status.settlement.saved_site_count == 5
+    });
+    fleet.send_signal("4", "CONT");
+}
