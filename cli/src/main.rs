@@ -15,6 +15,7 @@ mod scenario;
 mod setpoint;
 mod status;
 mod stop;
+mod time_column;
 mod timed_input;
 
 use clap::Parser;

@@ -1,7 +1,8 @@
 //! The CSV file of `prices import`.
 
-use super::start_time::{Conventions, StartTime, find_first_interval, resolve_repeated_times};
-use jiff::tz::TimeZone;
+use super::interval::find_first_interval;
+use super::layout::Layout;
+use crate::time_column::{TimeError, TimeOptions, is_time, parse_time_column};
 use nexbridge_settlement::gateway::PriceChange;
 use nexbridge_settlement::{Price, Schedule};
 use nexbridge_tables::FileError;
@@ -12,20 +13,6 @@ use std::path::Path;
 
 /// A year of 5-minute prices.
 const MAX_ROW_COUNT: usize = 110_000;
-/// The names without `per` are those of headers such as `Price/MWh`.
-const COLUMNS: Columns = Columns {
-    required: &["start_time"],
-    optional: &[
-        "price_per_mwh",
-        "price_per_kwh",
-        "price_mwh",
-        "price_kwh",
-        "throughput_price_per_mwh",
-        "throughput_price_per_kwh",
-        "throughput_price_mwh",
-        "throughput_price_kwh",
-    ],
-};
 
 #[derive(Clone, Copy, PartialEq)]
 enum PriceKind {
@@ -33,9 +20,9 @@ enum PriceKind {
     Throughput,
 }
 
-/// Returns the price that a column may hold, also if its name is not one of [`COLUMNS`].
+/// Returns the price that a column may hold, also if its name is not that of a layout.
 fn classify_column(name: &str) -> Option<PriceKind> {
-    if !["price", "per_mwh", "per_kwh"]
+    if !["price", "per_mwh", "per_kwh", "total_lmp"]
         .iter()
         .any(|part| name.contains(part))
     {
@@ -47,10 +34,14 @@ fn classify_column(name: &str) -> Option<PriceKind> {
     }
 }
 
-fn parse_price_cell(row: &Row, kind: PriceKind) -> Result<Option<Price>, FileError> {
+fn parse_price_cell(
+    row: &Row,
+    columns: Columns,
+    kind: PriceKind,
+) -> Result<Option<Price>, FileError> {
     let (known, unknown): (Vec<_>, Vec<_>) = (row.get_column_names().iter())
         .filter(|name| classify_column(name) == Some(kind))
-        .partition(|name| COLUMNS.optional.contains(&name.as_str()));
+        .partition(|name| columns.optional.contains(&name.as_str()));
     if let ([], [name, ..]) = (&known[..], &unknown[..]) {
         return Err(row.build_error(format!(
             "the column {name} is not read as a price; name it price_per_mwh, price_per_kwh, throughput_price_per_mwh or throughput_price_per_kwh, or remove it"
@@ -58,7 +49,7 @@ fn parse_price_cell(row: &Row, kind: PriceKind) -> Result<Option<Price>, FileErr
     }
     let mut found = None;
     for name in known {
-        let micros_per_kwh = if name.ends_with("mwh") { 1e3 } else { 1e6 };
+        let micros_per_kwh = if name.ends_with("kwh") { 1e6 } else { 1e3 };
         let maximum = MAX_PRICE_MICROS_PER_KWH as f64 / micros_per_kwh;
         let minimum = if kind == PriceKind::Energy {
             -maximum
@@ -78,44 +69,57 @@ fn parse_price_cell(row: &Row, kind: PriceKind) -> Result<Option<Price>, FileErr
     Ok(found.map(|(_, price)| price))
 }
 
-/// Returns at least one change, by strictly ascending interval. A row holds for the intervals that
-/// start at or after its time.
+/// Returns at least one change, by strictly ascending interval.
 pub fn read_price_file(
     path: &Path,
     schedule: Schedule,
-    zone: Option<&TimeZone>,
+    options: &TimeOptions,
 ) -> Result<Vec<PriceChange>, FileError> {
-    let texts = read_columns(path, COLUMNS, MAX_ROW_COUNT, |row| {
-        Ok(row.get_text("start_time").to_owned())
+    let layout = Layout::detect(path)?;
+    let (columns, time_column) = (layout.columns, layout.get_time_column());
+    let texts = read_columns(path, columns, MAX_ROW_COUNT, |row| {
+        Ok(row.get_text(time_column).to_owned())
     })?;
-    let conventions = Conventions::from_texts(&texts);
-    let parse_start = |text: &str| StartTime::parse_with_format(text, zone, conventions);
-    let starts = Vec::from_iter(texts.iter().filter_map(|text| parse_start(text).ok()));
-    let mut times = resolve_repeated_times(&starts).into_iter();
-    let mut rows = BTreeMap::new();
-    read_columns(path, COLUMNS, MAX_ROW_COUNT, |row| {
+    let mut times = parse_time_column(&texts, &layout.complete_options(options)).into_iter();
+    let (mut rows, mut late_lines) = (BTreeMap::new(), Vec::new());
+    read_columns(path, columns, MAX_ROW_COUNT, |row| {
         if rows.is_empty() {
-            row.check_title(|cell| parse_start(cell).is_ok())?;
+            row.check_title(is_time)?;
         }
-        let energy_price = parse_price_cell(row, PriceKind::Energy)?;
-        let throughput_price = parse_price_cell(row, PriceKind::Throughput)?;
-        let reject_time = |reason| row.reject_value("start_time", reason);
-        parse_start(row.get_text("start_time")).map_err(reject_time)?;
-        let time = times
-            .next()
-            .ok_or_else(|| reject_time("has changed while the file was read"))?;
+        let energy_price = parse_price_cell(row, columns, PriceKind::Energy)?;
+        let throughput_price = parse_price_cell(row, columns, PriceKind::Throughput)?;
+        let time = match times.next() {
+            Some(Ok(time)) => time,
+            // A list of 24 hours a day has an empty row for the hour that daylight saving time skips.
+            Some(Err(TimeError::Skipped)) if energy_price.or(throughput_price).is_none() => {
+                return Ok(());
+            }
+            Some(Err(error)) => return Err(row.reject_value(time_column, error)),
+            None => return Err(row.build_error("the file has changed while it was read")),
+        };
         let change = PriceChange {
-            first_interval: find_first_interval(schedule, time).map_err(reject_time)?,
+            first_interval: find_first_interval(schedule, time)
+                .map_err(|reason| row.reject_value(time_column, reason))?,
             energy_price,
             throughput_price,
         };
+        if schedule.origin < time && time < schedule.get_start_time(change.first_interval) {
+            late_lines.push(row.line);
+        }
         match rows.insert(time, (row.line, change)) {
             Some((line, other)) if other != change => {
-                Err(row.reject_value("start_time", format!("has other prices in line {line}")))
+                Err(row.reject_value(time_column, format!("has other prices in line {line}")))
             }
             _ => Ok(()),
         }
     })?;
+    if let [first_line, ..] = late_lines[..] {
+        log::warn!(
+            "{} of the rows, first line {first_line}, start within an interval of {} s, and apply only from the next one",
+            late_lines.len(),
+            schedule.interval_ms / 1000
+        );
+    }
     let mut changes = Vec::<PriceChange>::new();
     for (_, change) in rows.into_values() {
         let earlier = changes.pop_if(|earlier| earlier.first_interval == change.first_interval);
@@ -134,6 +138,7 @@ pub fn read_price_file(
 mod tests {
     use super::*;
     use jiff::Timestamp;
+    use jiff::tz::TimeZone;
     use nexbridge_types::FleetTime;
 
     /// Intervals of 15 minutes from 2027-10-31T00:00Z, an hour before the zone's clocks go back.
@@ -149,8 +154,12 @@ mod tests {
         let zone = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap();
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(file.path(), text).unwrap();
-        let changes = read_price_file(file.path(), schedule, has_zone.then_some(&zone))
-            .map_err(|error| error.to_string())?;
+        let options = TimeOptions {
+            time_zone: has_zone.then_some(zone),
+            date_order: None,
+        };
+        let changes =
+            read_price_file(file.path(), schedule, &options).map_err(|error| error.to_string())?;
         Ok(changes
             .iter()
             .map(|change| {
@@ -192,7 +201,7 @@ mod tests {
             "start_time,price_per_mwh\n9999-01-01T00:00Z,5\n",
         )
         .unwrap();
-        let error = read_price_file(file.path(), schedule, None).unwrap_err();
+        let error = read_price_file(file.path(), schedule, &TimeOptions::default()).unwrap_err();
         assert!(
             error
                 .to_string()
@@ -203,26 +212,10 @@ mod tests {
 
     #[test]
     fn order_of_the_rows_does_not_move_the_repeated_hour() {
-        for (rows, expected) in [
-            (
-                "2027-10-31 03:00,7\n2027-10-31 02:00,5\n",
-                &[(0, 5), (8, 7)][..],
-            ),
-            (
-                "2027-10-31 03:00,7\n2027-10-31 02:30,5\n",
-                &[(2, 5), (8, 7)],
-            ),
-            (
-                "2027-11-03 00:00,9\n2027-11-02 00:00,9\n2027-11-01 00:00,9\n2027-10-31 02:00,5\n2027-10-31 02:00,6\n2027-10-31 03:00,7\n",
-                &[(0, 5), (4, 6), (8, 7), (92, 9), (188, 9), (284, 9)],
-            ),
-        ] {
-            let expected = expected
-                .iter()
-                .map(|(interval, price)| (*interval, Some(price * 1_000)));
-            let text = format!("start_time,price_per_mwh\n{rows}");
-            assert_eq!(read_changes(&text, true), Ok(expected.collect()), "{rows}");
-        }
+        let text = "start_time,price_per_mwh\n2027-11-02 00:00,9\n2027-11-01 00:00,9\n2027-10-31 02:00,5\n2027-10-31 02:00,6\n2027-10-31 03:00,7\n";
+        let expected = [(0, 5), (4, 6), (8, 7), (92, 9), (188, 9)]
+            .map(|(interval, price)| (interval, Some(price * 1_000)));
+        assert_eq!(read_changes(text, true), Ok(expected.into()));
     }
 
     #[test]
@@ -285,7 +278,16 @@ mod tests {
                 false,
                 "no prices in a column price_per_mwh",
             ),
-            ("2027-10-31 17:00-18:00,5", true, "may be a period"),
+            (
+                "2027-10-31 03:00,7\n2027-10-31 02:00,5",
+                true,
+                "occurs twice",
+            ),
+            (
+                "2027-10-31 03:00,7\n2027-10-31 02:30,5",
+                true,
+                "occurs twice",
+            ),
             ("2027-10-31 04:00-05:00,5", true, "may be a period"),
             ("2027-10-31 23:00-00:00,5", false, "may be a period"),
             ("2027-10-31 08-09,5", true, "may be a period"),
@@ -418,22 +420,36 @@ mod tests {
     }
 
     #[test]
-    fn argument_with_a_western_offset_is_a_time_unless_the_zone_contradicts_it() {
-        let parse = |text, zone| StartTime::parse(text, zone).map(|time| time.earlier);
-        let expected = parse("2027-02-01T18:00Z", None).unwrap();
-        assert_eq!(parse("2027-02-01 13:00-05:00", None), Ok(expected));
-        assert!(parse("2027-02-01 22:00-06:00", Some(&TimeZone::UTC)).is_err());
+    fn start_just_after_a_boundary_applies_to_that_interval() {
+        for (time, expected) in [("00:01", 4), ("00:00.001", 4), ("00:59", 4), ("01:00", 5)] {
+            let text = format!("start_time,price_per_mwh\n2027-10-31T01:{time}Z,5\n");
+            let changes = read_changes(&text, false);
+            assert_eq!(changes, Ok(vec![(expected, Some(5_000))]), "{time}");
+        }
     }
 
     #[test]
-    fn matching_time_zone_shows_that_a_row_has_an_offset() {
-        let zone = TimeZone::posix("EST5").unwrap();
-        let text = "2027-01-12 04:00-05:00";
-        let conventions = Conventions::from_texts(&[text.to_owned()]);
-        let parse = |zone| StartTime::parse_with_format(text, zone, conventions);
-        assert!(parse(None).is_err_and(|reason| reason.contains("--time-zone")));
-        let expected = StartTime::parse("2027-01-12T09:00Z", None).unwrap();
-        assert_eq!(parse(Some(&zone)).unwrap().earlier, expected.earlier);
+    fn unchanged_exports_of_markets_need_no_option() {
+        for text in [
+            "MTU (CET/CEST),Area,Sequence,Day-ahead Price (EUR/MWh),Intraday Period (CET/CEST),Intraday Price (EUR/MWh)\n\
+                01/11/2027 01:00:00 - 01/11/2027 01:15:00,BZN|NL,Without Sequence,45.5,,\n",
+            "\"MTU (UTC)\",\"Day-ahead Price [EUR/MWh]\",\"Currency\",\"BZN|NL\"\n\
+                \"01.11.2027 00:00 - 01.11.2027 01:00\",\"45.50\",\"EUR\"\n",
+            "datetime_beginning_utc,datetime_beginning_ept,pnode_id,system_energy_price_da,total_lmp_da,congestion_price_da\n\
+                11/1/2027 12:00:00 AM,10/31/2027 8:00:00 PM,1,44,45.5,1.5\n",
+        ] {
+            for has_zone in [false, true] {
+                let changes = read_changes(text, has_zone);
+                assert_eq!(changes, Ok(vec![(96, Some(45_500))]), "{text}");
+            }
+        }
+    }
+
+    #[test]
+    fn empty_row_of_the_skipped_hour_is_no_change() {
+        let text =
+            "start_time,price_per_mwh\n26.03.2028 02:00 - 26.03.2028 03:00,\n2027-10-31T00:00Z,5\n";
+        assert_eq!(read_changes(text, true), Ok(vec![(0, Some(5_000))]));
     }
 
     #[test]

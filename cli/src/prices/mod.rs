@@ -1,11 +1,13 @@
 //! `nexbridge prices`.
 
 mod file;
-mod start_time;
+mod interval;
+mod layout;
 
+use crate::time_column::{TimeOptions, parse_time_argument};
 use anyhow::{Context, Result, ensure};
 use file::read_price_file;
-use jiff::tz::TimeZone;
+use interval::find_first_interval;
 use nexbridge_api::quantity::format_time;
 use nexbridge_client::ClientError;
 use nexbridge_fleet::price::parse_price;
@@ -14,7 +16,6 @@ use nexbridge_settlement::{Price, Schedule};
 use nexbridge_tables::table::format_number;
 use nexbridge_types::FleetTime;
 use nexbridged::gateway::{ConnectionArguments, OperatorArguments};
-use start_time::{StartTime, find_first_interval};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -35,13 +36,13 @@ enum Command {
         /// Price of each kWh charged or discharged
         #[arg(long, value_name = "PRICE", group = "prices", value_parser = parse_price)]
         throughput_price_per_kwh: Option<i64>,
-        /// For the intervals that start at or after this time [default: now]
+        /// From the interval that starts at this time, or else the next one [default: now]
         #[arg(long, value_name = "TIME")]
         from: Option<String>,
         #[command(flatten)]
         options: PublishOptions,
     },
-    /// Publish the prices of a CSV file with the columns start_time and price_per_mwh or price_per_kwh
+    /// Publish the prices of a CSV file with the columns start_time and price_per_mwh or price_per_kwh, or of an export from ENTSO-E or PJM
     Import {
         file: PathBuf,
         /// Print the rows as they are understood, and publish nothing
@@ -56,9 +57,8 @@ enum Command {
 
 #[derive(clap::Args)]
 struct PublishOptions {
-    /// The zone of times without an offset, such as UTC or Europe/Berlin
-    #[arg(long, value_name = "NAME", value_parser = TimeZone::get)]
-    time_zone: Option<TimeZone>,
+    #[command(flatten)]
+    times: TimeOptions,
     #[command(flatten)]
     operator: OperatorArguments,
 }
@@ -73,10 +73,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         } => {
             let schedule = Schedule::new(&options.operator.connection.read_parameters()?);
             let parse_from = |text: String| {
-                let time = StartTime::parse(&text, options.time_zone.as_ref())
-                    .and_then(StartTime::require_unique)
-                    .and_then(|time| find_first_interval(schedule, time));
-                time.map_err(|reason| anyhow::anyhow!("--from `{text}` {reason}"))
+                let build_error = |reason: String| anyhow::anyhow!("--from `{text}` {reason}");
+                let time = parse_time_argument(&text, &options.times)
+                    .map_err(|error| build_error(error.to_string()))?;
+                find_first_interval(schedule, time).map_err(|reason| build_error(reason.into()))
             };
             let from = from.map(parse_from).transpose()?;
             let now = fetch_fleet_time(&options.operator.connection)?;
@@ -93,7 +93,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             options,
         } => {
             let schedule = Schedule::new(&options.operator.connection.read_parameters()?);
-            let changes = read_price_file(&file, schedule, options.time_zone.as_ref())?;
+            let changes = read_price_file(&file, schedule, &options.times)?;
             if dry_run {
                 print_changes(schedule, &changes);
                 return Ok(ExitCode::SUCCESS);

@@ -362,6 +362,11 @@ impl Row<'_> {
     }
 }
 
+/// Whether the file at `path` has a header that names every required column.
+pub fn has_header(path: &Path, columns: Columns) -> Result<bool, FileError> {
+    Ok(Table::find_header(path, &read_text(path)?, columns).is_ok())
+}
+
 /// Converts each row of the file at `path`, whose header must name every `required` column.
 pub fn read_table<T>(
     path: &Path,

@@ -1,0 +1,203 @@
+//! The spellings of one time. Each is rewritten to ISO 8601, which then has one parser.
+
+use super::period::{Suffix, classify_suffix, infer_suffix};
+use super::repeated_hour::Candidates;
+use super::{DateOrder, TimeError, TimeOptions};
+use jiff::Timestamp;
+use jiff::civil::{Date, DateTime, Time};
+use jiff::fmt::strtime::BrokenDownTime;
+use jiff::tz::TimeZone;
+use nexbridge_api::quantity::find_named_zone;
+use nexbridge_types::FleetTime;
+
+const DATE_FORMATS: [&str; 8] = [
+    "%Y-%m-%d",
+    "%Y/%m/%d",
+    "%d.%m.%Y",
+    "%d %B %Y",
+    "%d %b %Y",
+    "%d-%b-%Y",
+    "%B %d, %Y",
+    "%b %d, %Y",
+];
+/// Those that ISO 8601 lacks.
+const TIME_FORMATS: [&str; 4] = ["%H:%M", "%H:%M:%S", "%I:%M %p", "%I:%M:%S %p"];
+const PERIOD_SEPARATORS: [&str; 3] = [" - ", "–", " to "];
+const UTC_ABBREVIATIONS: [&str; 2] = ["UTC", "GMT"];
+/// An earlier year has fewer than four digits, or no fleet time.
+const MIN_YEAR: i16 = 1970;
+
+/// What the options and the unambiguous times of a column show about its other times.
+#[derive(Clone, Copy)]
+pub(super) struct Conventions<'a> {
+    zone: Option<&'a TimeZone>,
+    date_order: Option<DateOrder>,
+    /// Never `Suffix::Ambiguous`.
+    suffix: Option<Suffix>,
+}
+
+impl<'a> Conventions<'a> {
+    pub fn from_column(texts: &[impl AsRef<str>], options: &'a TimeOptions) -> Self {
+        let starts = || texts.iter().map(|text| split_start(text.as_ref()).0);
+        let date_order = (options.date_order).or_else(|| starts().find_map(infer_date_order));
+        Self {
+            zone: options.time_zone.as_ref(),
+            date_order,
+            suffix: infer_suffix(starts().flat_map(|text| convert_to_iso(text, date_order))),
+        }
+    }
+
+    /// No other row can show that `13:00-05:00` is no period, and an argument names one time.
+    pub fn from_argument(text: &str, options: &'a TimeOptions) -> Self {
+        let mut conventions = Self::from_column(&[text], options);
+        if let Some(Suffix::Ambiguous([start, end])) = classify_suffix(text, None)
+            && options.time_zone.is_none()
+            && Time::MIN < end
+            && end <= start
+        {
+            conventions.suffix = Some(Suffix::Offset);
+        }
+        conventions
+    }
+}
+
+/// Removes an abbreviation such as ` (CET)` or ` UTC`, and returns it too.
+fn split_abbreviation(text: &str) -> (&str, Option<&str>) {
+    let Some((time_text, word)) = text.trim().rsplit_once(' ') else {
+        return (text.trim(), None);
+    };
+    let word = word.trim_matches(['(', ')']);
+    if word.len() < 3 || !word.bytes().all(|byte| byte.is_ascii_uppercase()) {
+        return (text.trim(), None);
+    }
+    (time_text.trim_end(), Some(word))
+}
+
+/// Returns the time or the start of the period that `text` is, and its abbreviation. That of a period's end applies
+/// only if it names UTC, because the offset may change within the period.
+fn split_start(text: &str) -> (&str, Option<&str>) {
+    let period = (PERIOD_SEPARATORS.iter()).find_map(|separator| text.split_once(separator));
+    let Some((start_text, end_text)) = period.filter(|(start, _)| start.contains(':')) else {
+        return split_abbreviation(text);
+    };
+    let (start_text, abbreviation) = split_abbreviation(start_text);
+    let end_abbreviation = split_abbreviation(end_text).1;
+    let utc_abbreviation = end_abbreviation.filter(|word| UTC_ABBREVIATIONS.contains(word));
+    (start_text, abbreviation.or(utc_abbreviation))
+}
+
+/// Returns the date with which `text` starts in the first of `formats` that fits, and the rest of `text`.
+fn parse_date_prefix<'a>(text: &'a str, formats: &[&str]) -> Option<(Date, &'a str)> {
+    formats.iter().find_map(|format| {
+        let (fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
+        let date = fields.to_date().ok()?;
+        (date.year() >= MIN_YEAR).then_some((date, text.get(length..)?))
+    })
+}
+
+fn parse_ordered_date(text: &str, order: DateOrder) -> Option<(Date, &str)> {
+    match order {
+        DateOrder::DayFirst => parse_date_prefix(text, &["%d/%m/%Y", "%d-%m-%Y"]),
+        DateOrder::MonthFirst => parse_date_prefix(text, &["%m/%d/%Y", "%m-%d-%Y"]),
+    }
+}
+
+fn list_date_readings(text: &str) -> [Option<(Date, &str)>; 2] {
+    [DateOrder::DayFirst, DateOrder::MonthFirst].map(|order| parse_ordered_date(text, order))
+}
+
+fn infer_date_order(text: &str) -> Option<DateOrder> {
+    match list_date_readings(text) {
+        [Some(_), None] => Some(DateOrder::DayFirst),
+        [None, Some(_)] => Some(DateOrder::MonthFirst),
+        _ => None,
+    }
+}
+
+fn split_date(text: &str, order: Option<DateOrder>) -> Result<(Date, &str), TimeError> {
+    if let Some(parts) = parse_date_prefix(text, &DATE_FORMATS) {
+        return Ok(parts);
+    }
+    match (list_date_readings(text), order) {
+        ([None, None], _) => Err(TimeError::Malformed),
+        (_, Some(order)) => parse_ordered_date(text, order).ok_or(TimeError::OtherDateOrder),
+        ([Some(first), Some(second)], None) if first == second => Ok(first),
+        _ => Err(TimeError::AmbiguousDateOrder),
+    }
+}
+
+/// The result may still be malformed.
+fn convert_to_iso(text: &str, order: Option<DateOrder>) -> Result<String, TimeError> {
+    let (date, rest) = match split_date(text, order) {
+        // It may be in the basic format of ISO 8601.
+        Err(TimeError::Malformed) => return Ok(text.into()),
+        result => result?,
+    };
+    let rest = rest.strip_prefix(',').unwrap_or(rest);
+    let time = (TIME_FORMATS.iter()).find_map(|format| Time::strptime(format, rest.trim()).ok());
+    Ok(match time {
+        Some(time) => date.to_datetime(time).to_string(),
+        None => format!("{date}{}", rest.replace(" +", "+").replace(" -", "-")),
+    })
+}
+
+fn convert_to_fleet_time(time: Timestamp) -> FleetTime {
+    FleetTime(time.as_millisecond().max(0).cast_unsigned())
+}
+
+fn resolve_local_time(
+    local: DateTime,
+    zone: &TimeZone,
+    abbreviation: Option<&str>,
+) -> Result<Candidates, TimeError> {
+    let candidates = zone.to_ambiguous_timestamp(local);
+    let mut times = Vec::from_iter(
+        [candidates.earlier(), candidates.later()]
+            .into_iter()
+            .flatten(),
+    );
+    times.retain(|time| zone.to_datetime(*time) == local);
+    if times.is_empty() {
+        return Err(TimeError::Skipped);
+    }
+    if let Some(abbreviation) = abbreviation {
+        times.retain(|time| zone.to_offset_info(*time).abbreviation() == abbreviation);
+    }
+    let (earlier, later) = (times.first().zip(times.last())).ok_or(TimeError::OtherAbbreviation)?;
+    Ok(Candidates {
+        earlier: convert_to_fleet_time(*earlier),
+        later: convert_to_fleet_time(*later),
+    })
+}
+
+pub(super) fn parse_start_time(
+    text: &str,
+    conventions: Conventions,
+) -> Result<Candidates, TimeError> {
+    let (text, abbreviation) = split_start(text);
+    let mut text = convert_to_iso(text, conventions.date_order)?;
+    let suffix = match classify_suffix(&text, conventions.zone) {
+        Some(Suffix::Ambiguous(_)) => Some(conventions.suffix.ok_or(TimeError::AmbiguousPeriod)?),
+        // The zone has that offset, but so may the end of one period of a day.
+        Some(Suffix::Offset) => conventions.suffix.or(Some(Suffix::Offset)),
+        suffix => suffix,
+    };
+    if suffix == Some(Suffix::PeriodEnd) {
+        text.truncate(text.rfind('-').expect("a suffix starts with a hyphen"));
+    }
+    let named_zone = find_named_zone(&text).map_err(TimeError::InvalidZone)?;
+    if let Ok(time) = text.parse().map(convert_to_fleet_time) {
+        return Ok(Candidates {
+            earlier: time,
+            later: time,
+        });
+    }
+    let local = (text.parse::<DateTime>().ok())
+        .filter(|local| local.year() >= MIN_YEAR)
+        .ok_or(TimeError::Malformed)?;
+    if abbreviation.is_some_and(|word| UTC_ABBREVIATIONS.contains(&word)) {
+        return resolve_local_time(local, &TimeZone::UTC, None);
+    }
+    let zone = (named_zone.as_ref().or(conventions.zone)).ok_or(TimeError::MissingZone)?;
+    resolve_local_time(local, zone, abbreviation)
+}
