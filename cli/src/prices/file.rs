@@ -176,6 +176,7 @@ mod tests {
         for text in [
             "start_time,price_per_mwh\n2027-10-31T00:00Z,45.5\n2027-10-31T01:00Z,-3\n2027-10-31T02:00Z,0\n",
             "start_time,price_per_kwh\n2027-10-31 03:00+01:00,0\n2027-10-31T00:46Z,-0.003\n2027-10-31T02:00+02:00,0.0455\n",
+            "start_time,price_per_mwh\n,$\n2027-10-31T00:00Z,$45.50\n2027-10-31T01:00Z,($3.00)\n2027-10-31T02:00Z,0 €\n",
             "Day-ahead prices\r\nStart time;Price per MWh\r\n31.10.2027 02:00;45,50\r\n31.10.2027 02:00;-3,00\r\n\r\n31.10.2027 03:00;0\r\n",
             "start_time,price_per_mwh\n10/31/2027 2:00,45.5\n10/31/2027 2:00,-3\n31 Oct 2027 03:00,0\n",
             "start_time\tprice_per_mwh\n2027/10/31 1:00\t99\n2027/10/31 2:00\t45.5\n2027/10/31 2:00\t(3)\n2027/10/31 3:00 AM\t0\n",

@@ -14,6 +14,7 @@ const MAX_FILE_MIB: u64 = 256;
 /// The header must be among this many lines at the start of the file.
 const MAX_HEADER_LINE: usize = 20;
 const SEPARATORS: [u8; 4] = *b",;\t|";
+const CURRENCY_SYMBOLS: [char; 4] = ['$', '€', '£', '¥'];
 const UNITS: [&str; 6] = ["s", "kw", "mw", "kwh", "mwh", "percent"];
 
 /// Reads UTF-8, or UTF-16 with a byte order mark.
@@ -195,11 +196,12 @@ fn strip_currency(unit: &str) -> &str {
     let is_code = |text: &str| iso_currency::Currency::from_code(text).is_some();
     match unit.split_once('/') {
         Some((currency, unit))
-            if is_code(currency.trim()) || ["$", "€", "£", "¥"].contains(&currency.trim()) =>
+            if is_code(currency.trim())
+                || currency.trim().strip_prefix(CURRENCY_SYMBOLS) == Some("") =>
         {
             unit.trim()
         }
-        _ => unit,
+        _ => unit.trim_matches(CURRENCY_SYMBOLS),
     }
 }
 
@@ -228,6 +230,7 @@ pub fn parse_number(text: &str, decimal_mark: char) -> Option<f64> {
         Some(magnitude) => (-1.0, magnitude),
         None => (1.0, text.strip_prefix('+').unwrap_or(text)),
     };
+    let magnitude = magnitude.trim_matches(CURRENCY_SYMBOLS).trim();
     let (integer, fraction) = match magnitude.split_once(decimal_mark) {
         Some((integer, fraction)) => (integer, Some(fraction)),
         None => (magnitude, None),
