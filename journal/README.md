@@ -37,6 +37,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [The stop is a register of its own](emergency-stop.md)
 - [A stored sequence, an issue time, and no disk write before forwarding](setpoint-replay-protection.md)
 - [Two orders of commands that no node can know](command-order-without-evidence.md)
+- [A random campaign for commands](command-campaign.md)
 - [Fleet time after a restart of every node](fleet-time.md)
 - [A link layer of our own for IEC 104](iec104-station.md)
 - [History in SQLite, and a dashboard that polls](gateway-history.md)

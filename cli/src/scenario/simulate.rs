@@ -42,6 +42,9 @@ pub struct Arguments {
     /// With --random-faults, also list and save the seeds that break only the bound on a fault's cost
     #[arg(long, requires = "random_faults")]
     list_fault_cost: bool,
+    /// With --random-faults, give stops, releases and setpoints from many clients, change keys, and set clocks wrong
+    #[arg(long, requires = "random_faults", conflicts_with_all = ["settlement", "large_fleets", "inverters", "output"])]
+    commands: bool,
     /// The outcome does not depend on it [default: one per core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
@@ -68,6 +71,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Campaign::Settlement
     } else if arguments.inexact_timers {
         Campaign::Timers
+    } else if arguments.commands {
+        // Every simulated node logs each stop and revision.
+        if std::env::var_os("NEXBRIDGE_LOG").is_none() {
+            log::set_max_level(log::LevelFilter::Error);
+        }
+        Campaign::Commands
     } else if arguments.inverters {
         Campaign::Inverters
     } else if arguments.large_fleets {
@@ -158,6 +167,16 @@ fn simulate_seeds(
             Ok(())
         },
     )?;
+    if campaign == Campaign::Commands {
+        println!(
+            "{} of {} seeds failed; {} faults, {} commands",
+            summary.failed_seed_count,
+            summary.seed_count,
+            summary.fault_count,
+            summary.command_count
+        );
+        return Ok(summary.failed_seed_count > 0);
+    }
     println!(
         "False alarms of a lie in {} seeds; {} sites named, {} suspended, {} links cut",
         summary.false_alarm_seed_count,

@@ -1,7 +1,7 @@
 //! Holds a setpoint by renewing it, so that it expires soon after its client has gone.
 
 use super::issuer::Command;
-use super::{OperatorClient, Submission};
+use super::{GatewayClient, OperatorClient, Submission};
 use nexbridge_types::{Instant, Power};
 use std::time::Duration;
 
@@ -22,19 +22,24 @@ pub enum HoldEnd {
 }
 
 /// A setpoint that lasts at most 10 s unless [`Hold::renew_until_end`] runs.
-pub struct Hold {
-    pub submission: Submission,
+pub struct Hold<C = GatewayClient> {
+    pub submission: Submission<C>,
     pub ends_at: Instant,
 }
 
-impl OperatorClient {
+impl<C: Clone> OperatorClient<C> {
     /// Issues `power`, which is to be held for `duration`. It does not block.
-    pub fn start_hold(&self, power: Power, duration: Duration) -> Hold {
+    pub fn start_hold(&self, power: Power, duration: Duration) -> Hold<C> {
         self.start_delayed_hold(power, duration, self.read_clock())
     }
 
     /// Like `start_hold`, but the hold and its order among all commands count from `given_at`.
-    pub fn start_delayed_hold(&self, power: Power, duration: Duration, given_at: Instant) -> Hold {
+    pub fn start_delayed_hold(
+        &self,
+        power: Power,
+        duration: Duration,
+        given_at: Instant,
+    ) -> Hold<C> {
         self.submit_hold(power, duration, given_at, false)
     }
 
@@ -44,7 +49,7 @@ impl OperatorClient {
         power: Power,
         duration: Duration,
         given_at: Instant,
-    ) -> Hold {
+    ) -> Hold<C> {
         self.submit_hold(power, duration, given_at, true)
     }
 
@@ -54,7 +59,7 @@ impl OperatorClient {
         duration: Duration,
         given_at: Instant,
         is_repeated: bool,
-    ) -> Hold {
+    ) -> Hold<C> {
         let ends_at = given_at + duration;
         let expires_at = ends_at.min(self.read_clock() + RENEWED_LIFETIME);
         let command = Command::Setpoint { power, expires_at };
@@ -65,10 +70,10 @@ impl OperatorClient {
     }
 }
 
-impl Hold {
+impl<C: Clone> Hold<C> {
     /// Passes each renewal to `handle_renewal`, which must not block. No renewal is valid beyond the end
     /// of the hold, on a clock that counts a suspend.
-    pub async fn renew_until_end(self, mut handle_renewal: impl FnMut(Submission)) -> HoldEnd {
+    pub async fn renew_until_end(self, mut handle_renewal: impl FnMut(Submission<C>)) -> HoldEnd {
         let (mut newest, mut is_renewal) = (self.submission, false);
         let operator = newest.operator.clone();
         loop {
@@ -80,7 +85,7 @@ impl Hold {
                 handle_renewal(newest.clone());
             }
             let wake_at = self.ends_at.min(newest.submitted_at + RENEWAL_INTERVAL);
-            tokio::time::sleep(wake_at - operator.read_clock()).await;
+            operator.transmitter.sleep_until(wake_at).await;
             let now = operator.read_clock();
             // Slower gateways have answered since.
             if let Some(end) = find_end(&newest) {
@@ -94,7 +99,7 @@ impl Hold {
     }
 }
 
-fn find_end(submission: &Submission) -> Option<HoldEnd> {
+fn find_end<C: Clone>(submission: &Submission<C>) -> Option<HoldEnd> {
     let oldest_number = submission.operator.lock_issuer().oldest_held_command;
     match submission.get_receipt().find_hold_end() {
         Some(HoldEnd::Superseded) if !submission.is_newest() => Some(HoldEnd::Replaced),

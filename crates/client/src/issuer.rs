@@ -83,10 +83,10 @@ pub(super) fn compute_next_sequence(sequence: u64) -> u64 {
 }
 
 /// Returns a sequence above `sequence`, for a command that has lost against others `loss_count` times.
-pub(super) fn advance_sequence(sequence: u64, loss_count: u32) -> u64 {
+pub(super) fn advance_sequence(sequence: u64, loss_count: u32, random_number: u64) -> u64 {
     let stride = SEQUENCE_STRIDE * STRIDE_GROWTH.pow(loss_count.min(MAX_STRIDE_EXPONENT));
     // The random part separates two clients that correct at the same time.
-    sequence.saturating_add(stride + rand::random_range(0..stride))
+    sequence.saturating_add(stride + random_number % stride)
 }
 
 impl Issuer {

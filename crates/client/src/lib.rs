@@ -1,5 +1,6 @@
 //! Blocking clients of the HTTP API. Do not call them from an asynchronous task.
 
+mod environment;
 mod gateway_reports;
 mod hold;
 mod issuer;
@@ -12,6 +13,7 @@ mod settlement;
 mod tests;
 mod transmission;
 
+pub use environment::{Environment, Reply};
 pub use hold::{Hold, HoldEnd, RENEWAL_INTERVAL};
 pub use operator::{OperatorClient, Submission};
 pub use receipt::{OperatorKeys, Outcome, Receipt};

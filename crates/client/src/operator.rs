@@ -3,6 +3,7 @@
 //!
 //! Each command is a task of its own, so none waits for an earlier one.
 
+use super::environment::{Environment, HttpEnvironment};
 use super::issuer::{Command, Issuer};
 use super::transmission::{CommandOrigin, Transmission, Transmitter};
 use super::{ClientError, GatewayClient, Receipt};
@@ -16,8 +17,8 @@ const REPLY_WINDOW: Duration = Duration::from_millis(300);
 
 /// A command in flight. Dropping it does not cancel the requests.
 #[derive(Clone)]
-pub struct Submission {
-    pub(super) operator: OperatorClient,
+pub struct Submission<C = GatewayClient> {
+    pub(super) operator: OperatorClient<C>,
     pub(super) command: Command,
     pub(super) origin: CommandOrigin,
     pub(super) submitted_at: Instant,
@@ -25,18 +26,6 @@ pub struct Submission {
 }
 
 impl Submission {
-    /// Returns the replies so far.
-    pub fn get_receipt(&self) -> Receipt {
-        self.receipts.borrow().clone()
-    }
-
-    /// Resolves once the command is delivered, or every gateway has answered or timed out.
-    pub async fn receive_receipt(&mut self) -> Receipt {
-        // An error means that the sending task has finished, so the receipt is final.
-        drop(self.receipts.wait_for(Receipt::is_delivered).await);
-        self.get_receipt()
-    }
-
     /// Blocks like `receive_receipt`, and also waits for the other gateways until 300 ms after the submission.
     pub fn wait_for_replies(&mut self) -> Receipt {
         let runtime = self.operator.client.runtime.clone();
@@ -51,7 +40,26 @@ impl Submission {
     /// Blocks until every gateway has answered or timed out.
     pub fn wait_for_all_replies(&mut self) -> Receipt {
         let runtime = self.operator.client.runtime.clone();
-        drop(runtime.block_on(self.receipts.wait_for(|_| false)));
+        runtime.block_on(self.receive_all_replies())
+    }
+}
+
+impl<C: Clone> Submission<C> {
+    /// Returns the replies so far.
+    pub fn get_receipt(&self) -> Receipt {
+        self.receipts.borrow().clone()
+    }
+
+    /// Resolves once the command is delivered, or every gateway has answered or timed out.
+    pub async fn receive_receipt(&mut self) -> Receipt {
+        // An error means that the sending task has finished, so the receipt is final.
+        drop(self.receipts.wait_for(Receipt::is_delivered).await);
+        self.get_receipt()
+    }
+
+    /// Resolves once every gateway has answered or timed out.
+    pub async fn receive_all_replies(&mut self) -> Receipt {
+        drop(self.receipts.wait_for(|_| false).await);
         self.get_receipt()
     }
 
@@ -87,31 +95,25 @@ impl Submission {
 
 /// Issues commands. Clones share the sequence.
 #[derive(Clone)]
-pub struct OperatorClient {
-    pub(super) client: GatewayClient,
+pub struct OperatorClient<C = GatewayClient> {
+    /// Owns the runtime of the environment.
+    pub(super) client: C,
     pub(super) transmitter: Transmitter,
 }
 
 impl OperatorClient {
     pub fn new(client: GatewayClient, secret: SecretKey, parameters: &FleetParameters) -> Self {
-        let issuer = Issuer::new(secret, parameters, client.endpoints.len());
-        let transmitter = Transmitter {
+        let environment = Arc::new(HttpEnvironment {
             endpoints: client.endpoints.clone(),
-            issuer: Arc::new(Mutex::new(issuer)),
-            source: "nexbridge".into(),
+            runtime: client.get_runtime().clone(),
             clock: nexbridge_node::read_clock,
-        };
+        });
+        let transmitter =
+            OperatorClient::with_environment(environment, secret, parameters).transmitter;
         Self {
             client,
             transmitter,
         }
-    }
-
-    /// Returns a clone whose commands name `source` in the gateways' command logs.
-    pub fn with_source(&self, source: &str) -> Self {
-        let mut operator = self.clone();
-        operator.transmitter.source = source.escape_default().to_string().into();
-        operator
     }
 
     /// Like [`GatewayClient::fetch_best_status`], among the gateways of the operator's fleet. It also reads
@@ -124,6 +126,35 @@ impl OperatorClient {
     pub fn get_client(&self) -> &GatewayClient {
         &self.client
     }
+}
+
+impl OperatorClient<()> {
+    /// Creates a client without blocking methods, which performs no I/O of its own.
+    pub fn with_environment(
+        environment: Arc<dyn Environment>,
+        secret: SecretKey,
+        parameters: &FleetParameters,
+    ) -> Self {
+        let issuer = Issuer::new(secret, parameters, environment.get_gateway_count());
+        let transmitter = Transmitter {
+            environment,
+            issuer: Arc::new(Mutex::new(issuer)),
+            source: "nexbridge".into(),
+        };
+        Self {
+            client: (),
+            transmitter,
+        }
+    }
+}
+
+impl<C: Clone> OperatorClient<C> {
+    /// Returns a clone whose commands name `source` in the gateways' command logs.
+    pub fn with_source(&self, source: &str) -> Self {
+        let mut operator = self.clone();
+        operator.transmitter.source = source.escape_default().to_string().into();
+        operator
+    }
 
     /// Names the gateways whose majority delivers later setpoints. The default is all of the current manifest.
     pub fn set_gateways(&self, gateways: GatewaySet) {
@@ -131,7 +162,7 @@ impl OperatorClient {
     }
 
     /// Issues a setpoint, which supersedes every earlier one. It does not block.
-    pub fn submit_setpoint(&self, power: Power, lifetime: Duration) -> Submission {
+    pub fn submit_setpoint(&self, power: Power, lifetime: Duration) -> Submission<C> {
         self.submit_delayed_setpoint(power, lifetime, self.read_clock())
     }
 
@@ -141,17 +172,17 @@ impl OperatorClient {
         power: Power,
         lifetime: Duration,
         given_at: Instant,
-    ) -> Submission {
+    ) -> Submission<C> {
         let expires_at = self.read_clock() + lifetime;
         self.start_command(Command::Setpoint { power, expires_at }, given_at, false)
     }
 
     /// Idles every battery, and makes the gateways refuse setpoints until the release.
-    pub fn submit_stop(&self) -> Submission {
+    pub fn submit_stop(&self) -> Submission<C> {
         self.start_command(Command::Stop, self.read_clock(), false)
     }
 
-    pub fn submit_release(&self) -> Submission {
+    pub fn submit_release(&self) -> Submission<C> {
         self.start_command(Command::Release, self.read_clock(), false)
     }
 
@@ -168,7 +199,7 @@ impl OperatorClient {
         command: Command,
         given_at: Instant,
         is_repeated: bool,
-    ) -> Submission {
+    ) -> Submission<C> {
         let mut issuer = self.lock_issuer();
         issuer.command_count += 1;
         let origin = CommandOrigin {
@@ -190,10 +221,10 @@ impl OperatorClient {
         origin: CommandOrigin,
         is_renewal: bool,
         receipt: Receipt,
-    ) -> Submission {
+    ) -> Submission<C> {
         let submitted_at = self.read_clock();
         let (sender, receipts) = watch::channel(Receipt {
-            replies: vec![None; self.client.endpoints.len()],
+            replies: vec![None; self.transmitter.environment.get_gateway_count()],
             ..receipt
         });
         let transmission = Transmission {
@@ -203,7 +234,7 @@ impl OperatorClient {
             is_renewal,
             receipts: sender,
         };
-        transmission.spawn_task(self.client.get_runtime());
+        transmission.spawn_task();
         Submission {
             operator: self.clone(),
             command,

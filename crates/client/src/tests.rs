@@ -169,7 +169,11 @@ fn hold_that_expires_during_a_suspend_is_not_renewed() {
     static SUSPENDED_US: AtomicU64 = AtomicU64::new(0);
     let runtime = Runtime::new().unwrap();
     let (mut operator, requests) = start_gateways(&runtime, &[ACCEPT]);
-    operator.transmitter.clock = || Instant(read_clock().0 + SUSPENDED_US.load(Ordering::Relaxed));
+    operator.transmitter.environment = Arc::new(environment::HttpEnvironment {
+        endpoints: operator.client.endpoints.clone(),
+        runtime: operator.client.get_runtime().clone(),
+        clock: || Instant(read_clock().0 + SUSPENDED_US.load(Ordering::Relaxed)),
+    });
     let hold = operator.start_hold(Power(3), LIFETIME);
     let suspend_machine = |_| SUSPENDED_US.store(30_000_000, Ordering::Relaxed);
     assert_eq!(

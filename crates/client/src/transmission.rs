@@ -1,41 +1,68 @@
 //! The task that sends one command or renewal to all gateways, and signs it again after a refusal.
 
+use super::environment::{COMMAND_TIMEOUT, Environment};
 use super::issuer::{
     CONCURRENCY_WINDOW_US, Command, Correction, Issuer, SignedRequest, advance_sequence,
     build_sample, compute_next_sequence,
 };
-use super::{ClientError, Endpoint, Outcome, Receipt, send_request, spawn_requests};
+use super::{ClientError, Outcome, Receipt};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use nexbridge_api::{Acknowledgement, RefusalCode, Status};
 use nexbridge_commands::{MAX_COMMAND_AGE, MAX_LIFETIME};
 use nexbridge_types::{FleetTime, Instant};
-use reqwest::{Method, header};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
-/// This long after its `issued_at_ms`, no gateway accepts a request, even with a clock that is slightly behind.
-const COMMAND_TIMEOUT: Duration = MAX_COMMAND_AGE.saturating_add(Duration::from_millis(500));
 /// How long a command waits for the majority's clock if it has another one. A stop has the wall clock.
 const MAJORITY_CLOCK_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_RETRY_COUNT: u32 = 6;
 const RATE_LIMIT_DELAY: Duration = Duration::from_millis(10);
 
-/// What the tasks of one operator share. It holds no reference to the runtime that runs them.
+/// What the tasks of one operator share.
 #[derive(Clone)]
 pub(super) struct Transmitter {
-    pub endpoints: Arc<[Endpoint]>,
+    pub environment: Arc<dyn Environment>,
     pub issuer: Arc<Mutex<Issuer>>,
     pub source: Arc<str>,
-    /// It must count a suspend.
-    pub clock: fn() -> Instant,
 }
 
 impl Transmitter {
     pub fn read_clock(&self) -> Instant {
-        (self.clock)()
+        self.environment.read_clock()
+    }
+
+    pub async fn sleep_until(&self, time: Instant) {
+        (self.environment.start_timer(time - self.read_clock())).await;
+    }
+
+    async fn limit_duration<T>(
+        &self,
+        reply: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        tokio::select! {
+            biased;
+            reply = reply => reply,
+            () = self.environment.start_timer(COMMAND_TIMEOUT) => {
+                Err(ClientError::Transport("operation timed out".into()))
+            }
+        }
+    }
+
+    /// Each reply comes with its gateway's index. The requests outlive the receiver, which keeps their
+    /// connections in the pool.
+    fn request_all_statuses(&self) -> mpsc::Receiver<(usize, Result<Status, ClientError>)> {
+        let gateway_count = self.environment.get_gateway_count();
+        let (sender, receiver) = mpsc::channel(gateway_count);
+        for index in 0..gateway_count {
+            let (transmitter, sender) = (self.clone(), sender.clone());
+            self.environment.spawn_task(Box::pin(async move {
+                drop(sender.try_send((index, transmitter.request_status(index).await)));
+            }));
+        }
+        receiver
     }
 
     pub fn lock_issuer(&self) -> MutexGuard<'_, Issuer> {
@@ -45,8 +72,7 @@ impl Transmitter {
     /// The issuer learns from the reply.
     pub async fn request_status(self, gateway_index: usize) -> Result<Status, ClientError> {
         let sent_at = self.read_clock();
-        let request = self.endpoints[gateway_index].build_request(Method::GET, "v1/status");
-        let reply = send_request(request.timeout(COMMAND_TIMEOUT)).await;
+        let reply = (self.limit_duration(self.environment.fetch_status(gateway_index))).await;
         (self.lock_issuer()).handle_status(gateway_index, sent_at..self.read_clock(), reply)
     }
 
@@ -58,11 +84,8 @@ impl Transmitter {
         request: &SignedRequest,
     ) -> (Result<Acknowledgement, ClientError>, Option<Correction>) {
         let send = || {
-            let builder = (self.endpoints[gateway_index].build_request(Method::POST, request.path))
-                .header(header::CONTENT_TYPE, "application/json")
-                .header(header::USER_AGENT, &*self.source)
-                .timeout(COMMAND_TIMEOUT);
-            send_request(builder.body(request.body.clone()))
+            let body = request.body.clone();
+            (self.environment).post_command(gateway_index, request.path, body, &self.source)
         };
         let send_twice = async {
             match send().await {
@@ -72,8 +95,7 @@ impl Transmitter {
             }
         };
         let sent_at = self.read_clock();
-        let reply = (tokio::time::timeout(COMMAND_TIMEOUT, send_twice).await)
-            .unwrap_or_else(|_| Err(ClientError::Transport("operation timed out".into())));
+        let reply = self.limit_duration(send_twice).await;
         let exchange = sent_at..self.read_clock();
         let correction =
             (self.lock_issuer()).handle_reply(gateway_index, exchange, request, &reply);
@@ -102,9 +124,10 @@ pub(super) struct Transmission {
 
 impl Transmission {
     /// Signs at once if the fleet time is known, so that the commands of a burst keep their order.
-    pub fn spawn_task(self, runtime: &tokio::runtime::Handle) {
+    pub fn spawn_task(self) {
         let request = self.sign_attempt(None).ok();
-        runtime.spawn(self.run(request));
+        let environment = self.transmitter.environment.clone();
+        environment.spawn_task(Box::pin(self.run(request)));
     }
 
     async fn run(mut self, request: Option<SignedRequest>) {
@@ -139,27 +162,27 @@ impl Transmission {
             && receipt.may_be_accepted()
             && !receipt.is_acknowledged()
         {
-            tokio::time::sleep(issued_by + COMMAND_TIMEOUT - self.transmitter.read_clock()).await;
+            (self.transmitter.sleep_until(issued_by + COMMAND_TIMEOUT)).await;
         }
     }
 
     /// Asks all gateways for their status. If none has answered, the receipt has their errors.
     async fn request_clock(&self) {
-        let transmitter = &self.transmitter;
-        let request_status = |index| transmitter.clone().request_status(index);
-        let mut replies = spawn_requests(transmitter.endpoints.len(), request_status);
-        let mut errors = vec![None; transmitter.endpoints.len()];
-        let deadline = tokio::time::Instant::now() + MAJORITY_CLOCK_TIMEOUT;
+        let environment = &self.transmitter.environment;
+        let mut replies = self.transmitter.request_all_statuses();
+        let mut errors = vec![None; environment.get_gateway_count()];
+        let mut timer = environment.start_timer(MAJORITY_CLOCK_TIMEOUT);
         let mut has_clock = matches!(self.command, Command::Stop);
         loop {
             let reply = tokio::select! {
-                reply = replies.next() => reply,
-                () = tokio::time::sleep_until(deadline), if has_clock => return,
+                biased;
+                reply = replies.recv() => reply,
+                () = &mut timer, if has_clock => return,
             };
             match reply {
-                Some(Ok((_, Ok(status)))) if status.holds_command => return,
-                Some(Ok((_, Ok(_)))) => has_clock = true,
-                Some(Ok((index, Err(error)))) => errors[index] = Some(Err(error)),
+                Some((_, Ok(status))) if status.holds_command => return,
+                Some((_, Ok(_))) => has_clock = true,
+                Some((index, Err(error))) => errors[index] = Some(Err(error)),
                 _ if has_clock => return,
                 _ => return (self.receipts).send_modify(|receipt| receipt.replies = errors),
             }
@@ -216,7 +239,7 @@ impl Transmission {
         // Outside the majority, a gateway's clock may be slow, and an older release would end the stop.
         if matches!(self.command, Command::Stop)
             && !issuer.reports.has_majority(now)
-            && clock.estimate_time_us(now) / 1000 < nexbridge_node::read_wall_clock(None).0
+            && clock.estimate_time_us(now) / 1000 < self.transmitter.environment.read_wall_clock().0
         {
             return Err("the fleet time is unknown");
         }
@@ -248,7 +271,7 @@ impl Transmission {
         };
         let overtake = |loss_count| match issuer.get_highest_sequence() {
             highest if has_sequence_lead && is_dated_late => compute_next_sequence(highest),
-            highest => advance_sequence(highest, loss_count),
+            highest => self.advance_sequence(highest, loss_count),
         };
         let sequence = match (previous_sequence, loss_count, may_overtake) {
             (0, _, true) => overtake(0).max(given_at_us),
@@ -280,11 +303,20 @@ impl Transmission {
         Ok(issuer.sign_command(issued_at, clock, command, sequence, given_at_ms))
     }
 
+    fn advance_sequence(&self, sequence: u64, loss_count: u32) -> u64 {
+        let random_number = self.transmitter.environment.draw_random_number();
+        advance_sequence(sequence, loss_count, random_number)
+    }
+
     fn sign_by_wall_clock(&self) -> SignedRequest {
         let now = self.transmitter.read_clock();
-        let clock = build_sample(nexbridge_node::read_wall_clock(None).0, &(now..now));
+        let clock = build_sample(
+            self.transmitter.environment.read_wall_clock().0,
+            &(now..now),
+        );
         let mut issuer = self.transmitter.lock_issuer();
-        let sequence = advance_sequence(issuer.get_highest_sequence(), 0)
+        let sequence = self
+            .advance_sequence(issuer.get_highest_sequence(), 0)
             .max(clock.estimate_time_us(self.origin.given_at));
         (self.receipts).send_modify(|receipt| receipt.sequence = sequence);
         issuer.sign_command(now, clock, self.command, sequence, None)
@@ -305,7 +337,12 @@ impl Transmission {
                     self.origin.min_sequence = 0;
                     self.receipts.send_modify(|receipt| receipt.sequence = 0);
                 }
-                Correction::WaitForRate => tokio::time::sleep(RATE_LIMIT_DELAY).await,
+                Correction::WaitForRate => {
+                    self.transmitter
+                        .environment
+                        .start_timer(RATE_LIMIT_DELAY)
+                        .await
+                }
                 Correction::SignAgain => {}
             }
             let loss_count = (correction != Correction::SignAgain).then_some(loss_count);
@@ -331,7 +368,7 @@ impl Transmission {
         retry_deadline: Option<Instant>,
     ) -> Option<Correction> {
         let transmitter = &self.transmitter;
-        let mut replies: FuturesUnordered<_> = (0..transmitter.endpoints.len())
+        let mut replies: FuturesUnordered<_> = (0..transmitter.environment.get_gateway_count())
             .map(async |index| (index, transmitter.post_request(index, request).await))
             .collect();
         while let Some((index, (reply, correction))) = replies.next().await {
@@ -372,7 +409,9 @@ impl Transmission {
             }
             request.issued_by
         };
-        let times = join_all((0..self.transmitter.endpoints.len()).map(send_to_gateway)).await;
+        let times =
+            join_all((0..self.transmitter.environment.get_gateway_count()).map(send_to_gateway))
+                .await;
         times.into_iter().fold(request.issued_by, Instant::max)
     }
 
@@ -409,7 +448,8 @@ impl Transmission {
             return Some(confirmed);
         }
         let clock = build_sample(refusal.fleet_time_ms?, &(sent_at..now));
-        let sequence = advance_sequence(refusal.highest_sequence?, retry_count)
+        let sequence = self
+            .advance_sequence(refusal.highest_sequence?, retry_count)
             .max(clock.estimate_time_us(self.origin.given_at));
         Some((self.transmitter.lock_issuer()).sign_command(
             now,

@@ -21,6 +21,9 @@ pub struct DataDirectory {
     pub pool: MemoryStore,
     pub clock: Option<SavedClock>,
     pub limits: LearnedLimits,
+    pub stop_file: Option<Vec<u8>>,
+    /// Consecutive, and oldest first.
+    pub manifest_updates: Vec<Vec<u8>>,
 }
 
 #[derive(Default)]

@@ -29,6 +29,12 @@ impl Gateway {
             Box::new(handler),
         )
     }
+
+    /// Returns whether `manifest` is new.
+    pub fn replace_manifest(&mut self, manifest: &Arc<Manifest>) -> bool {
+        let previous = std::mem::replace(&mut self.manifest, manifest.clone());
+        !Arc::ptr_eq(&previous, manifest)
+    }
 }
 
 impl Service for Gateway {

@@ -1,8 +1,11 @@
 //! One machine: it starts, pauses and kills a process, and drives that process's event loop.
 
+pub mod requests;
+
 use crate::audit::{Audit, HostAudit};
 use crate::capture::{CaptureKind, Recorder};
 use crate::clock::{HostClock, NEVER, TimeBase};
+use crate::command_services::CommandServices;
 use crate::disk::Disk;
 use crate::liar::Liar;
 use crate::mailbox::{Envelope, Mailbox};
@@ -18,9 +21,12 @@ use nexbridge_protocol::{Direction, EventLog};
 use nexbridge_scenario::NodeChange;
 use nexbridge_scenario::traces::OpeningRow;
 use nexbridge_settlement::gateway::PriceList;
-use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Service, Setpoint, Signed};
+use nexbridge_types::{
+    Instant, Manifest, NodeId, NodeManifest, SecretKey, Service, Setpoint, Signed,
+};
 use rand::Rng;
 use rand::rngs::SmallRng;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Small datagrams that fit Linux's default receive buffer.
@@ -61,6 +67,8 @@ pub struct Host {
     next_sequence: u32,
     rng: SmallRng,
     manifest: NodeManifest,
+    /// The whole of it, if the processes run the command services.
+    installed_manifest: Option<Arc<Manifest>>,
     secret: SecretKey,
 }
 
@@ -92,6 +100,7 @@ impl Host {
             next_sequence: 0,
             rng,
             manifest,
+            installed_manifest: None,
             secret,
         };
         host.schedule_start(Instant(0), MAX_FIRST_START_DELAY);
@@ -292,6 +301,15 @@ impl Host {
     }
 
     fn start_process(&mut self, now: Instant, world: &World) {
+        let commands = self.installed_manifest.as_ref().map(|manifest| {
+            let directory = &self.disk.directory;
+            Box::new(CommandServices::start(
+                &self.manifest,
+                manifest,
+                &self.secret,
+                directory,
+            ))
+        });
         let mut machine = SimulatedMachine {
             now,
             time_base: world.time_base,
@@ -301,6 +319,7 @@ impl Host {
         let mut process = Process::start(
             &mut machine,
             (&self.manifest, &self.secret),
+            commands,
             world,
             &mut self.rng,
         );
@@ -343,6 +362,7 @@ impl Host {
 
     fn run_pass(&mut self, now: Instant, environment: &mut Environment) {
         self.poll_background_work(now, environment.world);
+        self.date_stop(now, environment.world.time_base);
         let Some(process) = &mut self.process else {
             return;
         };
@@ -400,8 +420,20 @@ impl Host {
             ],
         };
         let service_count = services.len() - usize::from(!EventLog::is_enabled());
-        let mut deadline =
-            (process.event_loop).run_pass(local_now, peripherals, &mut services[..service_count]);
+        let services = &mut services[..service_count];
+        let mut deadline = match &mut process.commands {
+            None => (process.event_loop).run_pass(local_now, peripherals, services),
+            Some(commands) => {
+                let mut all: Vec<&mut dyn Service> =
+                    vec![&mut commands.stop, &mut commands.manifest];
+                all.extend(
+                    services
+                        .iter_mut()
+                        .map(|service| &mut **service as &mut dyn Service),
+                );
+                (process.event_loop).run_pass(local_now, peripherals, &mut all)
+            }
+        };
         if let Some(energy_wh) = battery
             .as_ref()
             .and_then(|battery| battery.polled_energy_wh)
@@ -434,6 +466,7 @@ impl Host {
         if process.driver.has_response() {
             self.wake_at = now;
         }
+        self.finish_command_pass(now, world.time_base);
     }
 
     fn poll_background_work(&mut self, now: Instant, world: &World) {

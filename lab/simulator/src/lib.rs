@@ -6,6 +6,8 @@ mod audit;
 pub mod campaign;
 mod capture;
 mod clock;
+mod command_services;
+pub mod commands;
 mod disk;
 mod executor;
 mod gateway;

@@ -18,7 +18,7 @@ pub fn get_submission_time(setpoint: &Setpoint) -> FleetTime {
 }
 
 pub struct Operator {
-    secret: SecretKey,
+    pub secret: SecretKey,
     /// The newest setpoints, oldest first.
     pub history: Vec<Signed<Setpoint>>,
     /// When `nexbridge setpoint` would renew the newest setpoint.

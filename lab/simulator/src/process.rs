@@ -1,11 +1,13 @@
 //! The volatile state of one site or gateway process, which a kill discards.
 
 use crate::clock::MonotonicClock;
+use crate::command_services::CommandServices;
 use crate::gateway::Gateway;
 use crate::ledger::LedgerService;
 use crate::peripherals::{DriverState, SimulatedMachine};
 use crate::world::World;
 use nexbridge_audit::{AuditService, Executor};
+use nexbridge_fleet::update::ManifestStore;
 use nexbridge_gateway::view::FleetView;
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{EventLoop, Machine};
@@ -31,6 +33,8 @@ pub struct Process {
     pub role: Role,
     pub membership: MembershipService,
     pub audit: AuditService,
+    /// Only in the command campaign.
+    pub commands: Option<Box<CommandServices>>,
     /// The local time at which the process next does the work of its other threads.
     pub next_background_poll_at: Instant,
 }
@@ -39,9 +43,15 @@ impl Process {
     pub fn start(
         machine: &mut SimulatedMachine,
         (manifest, secret): (&NodeManifest, &SecretKey),
+        commands: Option<Box<CommandServices>>,
         world: &World,
         rng: &mut impl Rng,
     ) -> Self {
+        let store = commands.as_ref().map(|services| &services.manifests);
+        let updated_manifest = store.map(ManifestStore::get_node_manifest);
+        let manifest = updated_manifest.as_ref().unwrap_or(manifest);
+        let fleet =
+            (store.and_then(ManifestStore::get_manifest)).unwrap_or_else(|| world.manifest.clone());
         let now = machine.now;
         let wall_time = machine.read_clocks().wall_time;
         let directory = &*machine.directory;
@@ -75,10 +85,10 @@ impl Process {
                     directory.watermark,
                     Vec::new(),
                 );
-                let (gateway, handler) = Gateway::new(view, world.manifest.clone());
+                let (gateway, handler) = Gateway::new(view, fleet.clone());
                 let pool = Pool::new(
                     local_now,
-                    world.manifest.clone(),
+                    fleet.clone(),
                     manifest.member.id,
                     secret,
                     rng.random(),
@@ -111,7 +121,7 @@ impl Process {
         let audit = match &role {
             Role::Site(_) => AuditService::for_site(identity, history, executor),
             Role::Gateway(gateway, _) => {
-                let (fleet, handle) = (world.manifest.clone(), gateway.view.get_audit_handle());
+                let handle = gateway.view.get_audit_handle();
                 let get_manifest = Box::new(move || fleet.clone());
                 AuditService::for_gateway(
                     local_now,
@@ -125,6 +135,7 @@ impl Process {
         };
         Self {
             audit,
+            commands,
             event_loop: EventLoop::start(local_now, node, machine),
             driver: DriverState::default(),
             clock,

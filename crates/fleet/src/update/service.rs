@@ -28,6 +28,8 @@ pub struct ManifestService {
     key_history_version: (u64, bool),
     /// The log revision that the node has last been given.
     published_revision: u64,
+    /// Whether jobs run on the caller's thread, and updates stay in memory.
+    is_without_io: bool,
 }
 
 impl ManifestService {
@@ -46,11 +48,20 @@ impl ManifestService {
             retry_deadline: None,
             key_history_version: (0, false),
             published_revision: 0,
+            is_without_io: false,
+        }
+    }
+
+    /// For the simulator: a service that starts no thread and writes no file.
+    pub fn without_io(store: ManifestStore) -> Self {
+        Self {
+            is_without_io: true,
+            ..Self::new(store, || {})
         }
     }
 
     fn start_writer(&mut self, now: Instant) {
-        if !self.store.has_unstored_updates() {
+        if self.is_without_io || !self.store.has_unstored_updates() {
             (self.writer, self.retry_deadline) = (None, None);
         } else if self.retry_deadline <= Some(now) {
             let is_retry = (self.retry_deadline.replace(now + STORAGE_RETRY_PERIOD)).is_some();
@@ -67,6 +78,9 @@ impl ManifestService {
     }
 
     fn start_job(&self, job: Job, (result_sender, _): &JobChannel) {
+        if self.is_without_io {
+            return drop(result_sender.try_send(run_job(&self.store, job)));
+        }
         let failure = match job {
             Job::Store { .. } => JobResult::Stored { is_accepted: false },
             Job::Load { revision } => JobResult::Loaded {
@@ -170,11 +184,19 @@ impl Service for ManifestService {
             }
             Some(_) => {}
             None => {
-                if let Some(job) = self.replicator.poll_job() {
-                    self.start_job(job, &self.replicator_jobs);
+                let jobs = [
+                    (self.replicator.poll_job(), &self.replicator_jobs),
+                    (self.sealed_transfer.poll_job(), &self.transfer_jobs),
+                ];
+                let mut has_result = false;
+                for (job, channel) in jobs {
+                    if let Some(job) = job {
+                        self.start_job(job, channel);
+                        has_result = self.is_without_io;
+                    }
                 }
-                if let Some(job) = self.sealed_transfer.poll_job() {
-                    self.start_job(job, &self.transfer_jobs);
+                if has_result {
+                    return self.poll_output(now);
                 }
             }
         }

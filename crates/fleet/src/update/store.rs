@@ -199,6 +199,13 @@ impl ManifestStore {
         ))
     }
 
+    /// A store for [`super::ManifestService::without_io`], which holds no update yet. `manifest` is `None` at a site.
+    pub fn without_io(excerpt: NodeManifest, manifest: Option<Arc<Manifest>>) -> Self {
+        let log = UpdateLog::new(PathBuf::new(), excerpt.parameters.authority_key);
+        let key_tracker = KeyTracker::new(&excerpt.parameters);
+        Self::with_log(Current { excerpt, manifest }, log, key_tracker)
+    }
+
     fn open(mut current: Current, data_directory: &Path) -> Self {
         let authority_key = current.excerpt.parameters.authority_key;
         let mut log = UpdateLog::new(data_directory.join(LOG_DIRECTORY_NAME), authority_key);
@@ -211,6 +218,10 @@ impl ManifestStore {
             current.apply_update(&update);
             key_tracker.record_update(&update);
         }
+        Self::with_log(current, log, key_tracker)
+    }
+
+    fn with_log(current: Current, log: UpdateLog, key_tracker: KeyTracker) -> Self {
         Self(Arc::new(Shared {
             log_revision: AtomicU64::new(log.revision),
             has_unstored_updates: AtomicBool::new(false),
@@ -261,7 +272,7 @@ impl ManifestStore {
     }
 
     /// Like [`Self::submit_update`], but writes nothing.
-    pub(super) fn apply_update(&self, content: &[u8]) -> Result<()> {
+    pub fn apply_update(&self, content: &[u8]) -> Result<()> {
         let mut log = lock(&self.0.log);
         let update = log.verify_update(content)?;
         let revision = update.revision;
@@ -328,7 +339,7 @@ impl ManifestStore {
         }
     }
 
-    pub(super) fn read_update(&self, revision: u64) -> Result<Vec<u8>> {
+    pub fn read_update(&self, revision: u64) -> Result<Vec<u8>> {
         lock(&self.0.log).read_update(revision)
     }
 

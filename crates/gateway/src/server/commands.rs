@@ -3,6 +3,7 @@
 use super::history::{CommandRecord, Record};
 use super::routes::{SharedState, read_body};
 use super::state::GatewayState;
+use crate::view::{DELIVERY_TIMEOUT, ORDER_CONFIRMATION_TIMEOUT, VerifiedOrder, VerifiedSetpoint};
 use axum::Json;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header;
@@ -10,11 +11,8 @@ use nexbridge_api::{
     Acknowledgement, ErrorResponse, Refusal, RefusalCode, SetpointRequest, StopRequest,
     get_variant_name,
 };
-use nexbridge_commands::StopOrder;
 use nexbridge_commands::UnconfirmedOrder;
-use nexbridge_types::keys::SignerKey;
-use nexbridge_types::signed::Signable;
-use nexbridge_types::{FleetTime, Setpoint, Signed, StopState};
+use nexbridge_types::{FleetParameters, StopState};
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -22,14 +20,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const MAX_BODY_LENGTH: usize = 4096;
-/// Leaves 0.5 s of the client's timeout to the network.
-const ORDER_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 const ORDER_POLL_PERIOD: Duration = Duration::from_millis(5);
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_USER_AGENT_LENGTH: usize = 100;
 const RECENT_COMMAND_COUNT: usize = 64;
-/// Leaves 1 s of the client's timeout to the network.
-const DELIVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
 const MIN_DELIVERY_POLL_PERIOD: Duration = Duration::from_millis(1);
 const MAX_DELIVERY_POLL_PERIOD: Duration = Duration::from_millis(100);
 
@@ -90,23 +84,11 @@ async fn execute_setpoint(
     request: SetpointRequest,
     source: String,
 ) -> Result<Acknowledgement, Refusal> {
-    let (is_override, given_at_ms) = (request.overrides_gateways, request.given_at_ms);
-    let signed = Signed::<Setpoint>::from(request);
-    let setpoint = signed.value.clone();
-    verify_command(&state, &signed, setpoint.fleet_id, setpoint.operator_key)?;
+    let request = VerifiedSetpoint::new(request, &get_parameters(&state))?;
+    let setpoint = request.get_setpoint().clone();
     let submission = state.run_on_node(move |state, node, now| {
         let wall_time = state.read_wall_clock();
-        let mut view = state.lock_view();
-        view.synchronize_node(now, node, wall_time);
-        (view.build_submission_context(now))
-            .check_setpoint(node, &signed.value, is_override)
-            .and_then(|()| view.submit_setpoint(now, node, wall_time, signed))
-            .inspect(|acknowledgement| {
-                if let Some(time_ms) = given_at_ms {
-                    view.backdate_command(acknowledgement.sequence, FleetTime(time_ms));
-                }
-            })
-            .map_err(|refusal| view.build_submission_context(now).complete_refusal(refusal))
+        (state.lock_view()).handle_setpoint_request(now, node, wall_time, request)
     });
     let mut outcome = submission.await;
     if let Ok(acknowledgement) = &mut outcome {
@@ -176,39 +158,12 @@ async fn execute_stop_order(
     request: StopRequest,
     source: String,
 ) -> Result<Acknowledgement, Refusal> {
-    let confirmation = request.confirmation;
-    let signed = Signed::<StopOrder>::from(request);
-    let order = signed.value.clone();
-    verify_command(&state, &signed, order.fleet_id, order.operator_key)?;
-    if let Some(confirmation) = confirmation {
-        let signed = confirmation.attach_order(order.clone());
-        verify_command(&state, &signed, order.fleet_id, order.operator_key)?;
-    }
-    let confirmed_at = confirmation.map(|confirmation| FleetTime(confirmation.gateway_time_ms));
-    let uses_majority_time =
-        confirmation.is_some_and(|confirmation| confirmation.uses_majority_time);
+    let request = VerifiedOrder::new(request, &get_parameters(&state))?;
+    let order = request.get_order().clone();
     let submission = state.run_on_node(move |state, node, now| {
-        let mut view = state.lock_view();
-        let acknowledgement = view
-            .admit_stop_order(
-                now,
-                node,
-                state.read_wall_clock(),
-                &signed.value,
-                confirmed_at,
-            )
-            .map_err(|refusal| view.build_submission_context(now).complete_refusal(refusal))?;
-        let (is_stop, has_time) = (signed.value.state.is_stopped, node.has_established_time());
-        state.stop.with_service(|service| {
-            if is_stop && !has_time && !uses_majority_time {
-                service.merge_undated_stop(signed);
-            } else if !is_stop && !has_time && !acknowledgement.holds_command {
-                service.merge_undated_release(signed);
-            } else {
-                service.merge_order(signed);
-            }
-        });
-        Ok(acknowledgement)
+        let (wall_time, mut view) = (state.read_wall_clock(), state.lock_view());
+        (state.stop)
+            .with_service(|stop| view.handle_order_request(now, node, wall_time, stop, request))
     });
     let mut outcome = submission.await;
     if let Ok(acknowledgement) = &mut outcome {
@@ -262,26 +217,9 @@ async fn read_json<T: DeserializeOwned>(request: Request) -> Result<T, Refusal> 
     })
 }
 
-/// Keeps forgeries away from the node's thread, the rate limit and the command log.
-fn verify_command<T: Signable>(
-    state: &GatewayState,
-    signed: &Signed<T>,
-    fleet_id: [u8; 16],
-    key: SignerKey,
-) -> Result<(), Refusal> {
-    let is_authorized = {
-        let view = state.lock_view();
-        let parameters = view.get_parameters();
-        parameters.fleet_id == fleet_id && parameters.operator_keys.contains(&key)
-    };
-    let message = if !is_authorized {
-        "fleet_id or operator_key is not in this gateway's manifest"
-    } else if !signed.is_signed_by(&key) {
-        "the signature does not match operator_key"
-    } else {
-        return Ok(());
-    };
-    Err(Refusal::new(RefusalCode::Forbidden, message))
+/// Returns a copy, so that no signature is verified under the view's lock.
+fn get_parameters(state: &GatewayState) -> FleetParameters {
+    state.lock_view().get_parameters().clone()
 }
 
 fn describe_source(request: &Request) -> String {

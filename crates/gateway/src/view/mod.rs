@@ -5,12 +5,14 @@ mod coarse_power;
 mod commands;
 mod events;
 mod integrity;
+mod request;
 mod roster;
 mod shortfall;
 mod shortfall_log;
 mod status;
 mod submission;
 
+pub use request::{DELIVERY_TIMEOUT, ORDER_CONFIRMATION_TIMEOUT, VerifiedOrder, VerifiedSetpoint};
 pub use roster::{NEVER_MS, WatchdogTimeouts};
 
 use commands::CommandTimeline;

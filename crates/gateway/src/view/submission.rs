@@ -89,11 +89,6 @@ impl FleetView {
             .build_submission_context(now)
             .build_acknowledgement(order.state.sequence, self.parameters.gateways))
     }
-
-    /// Takes the `given_at_ms` of the accepted setpoint with `sequence`.
-    pub fn backdate_command(&mut self, sequence: u64, given_at: FleetTime) {
-        self.admission.backdate_command(sequence, given_at);
-    }
 }
 
 #[cfg(test)]
@@ -240,9 +235,9 @@ mod tests {
         for sequence in [9_000, 9_001] {
             let setpoint = build_setpoint(sequence, TIME.0);
             (view.admission).update_watermark(Some(&setpoint), &view.parameters, TIME);
-            view.backdate_command(9_000, FleetTime(70_000));
+            view.admission.backdate_command(9_000, FleetTime(70_000));
         }
-        view.backdate_command(8_000, FleetTime(1));
+        view.admission.backdate_command(8_000, FleetTime(1));
         assert_eq!(
             view.admission.get_highest_sequence_time(),
             Some(FleetTime(70_000))

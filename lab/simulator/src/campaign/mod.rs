@@ -1,10 +1,11 @@
 //! Random fault campaigns: each seed determines one small fleet, its faults and its simulation.
 
-mod faults;
-mod fleet;
+pub(crate) mod faults;
+pub(crate) mod fleet;
 mod outages;
 mod settlement;
 
+use crate::commands::{check_history, generate_plan, record_history};
 use crate::{Simulation, SimulationOptions};
 use anyhow::{Context, Result};
 use nexbridge_scenario::traces::ExclusionKind;
@@ -34,6 +35,9 @@ pub enum Campaign {
     /// Faults during clearings, lost disks and changing prices, judged on P3 and P4. Dispatch has no
     /// calm to meet its deadlines in.
     Settlement,
+    /// Stops, releases, setpoints and changes of the keys from many clients, with wrong clocks. It is judged by
+    /// [`check_history`], and no scenario describes it whole.
+    Commands,
 }
 
 /// The scenario of `seed`. Simulating it with the same seed reproduces the campaign's run.
@@ -52,6 +56,7 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
             scenario
         }
         Campaign::Settlement => settlement::generate_scenario(rng)?,
+        Campaign::Commands => return Ok(generate_plan(seed)?.scenario),
     };
     let simulation = Simulation::new(
         &scenario,
@@ -95,6 +100,8 @@ pub struct CampaignSummary {
     /// The seeds that break a rule on a fault's cost.
     pub fault_cost_seed_count: u64,
     pub fault_count: u64,
+    /// Only in [`Campaign::Commands`].
+    pub command_count: u64,
     pub audited_result_count: u64,
     /// The seeds in which status has reported a possible lie. No campaign has a liar.
     pub false_alarm_seed_count: u64,
@@ -136,11 +143,28 @@ pub fn run_fault_cost_campaign(
     summaries.try_reduce(CampaignSummary::default, |left, right| Ok(left + right))
 }
 
+fn run_command_seed(seed: u64) -> Result<(CampaignSummary, Vec<String>)> {
+    let plan = generate_plan(seed)?;
+    let history = record_history(&plan, seed)?;
+    let failures = check_history(&history);
+    let summary = CampaignSummary {
+        seed_count: 1,
+        failed_seed_count: u64::from(!failures.is_empty()),
+        fault_count: plan.scenario.faults.len() as u64,
+        command_count: history.commands.len() as u64,
+        ..CampaignSummary::default()
+    };
+    Ok((summary, failures))
+}
+
 fn run_seed(
     campaign: Campaign,
     seed: u64,
     lists_fault_cost: bool,
 ) -> Result<(CampaignSummary, Vec<String>)> {
+    if campaign == Campaign::Commands {
+        return run_command_seed(seed);
+    }
     let scenario = generate_random_scenario(campaign, seed)?;
     let options = SimulationOptions {
         seed,
@@ -171,6 +195,7 @@ fn run_seed(
         failed_seed_count: has_failed.into(),
         fault_cost_seed_count: exceeds_fault_cost.into(),
         fault_count: scenario.faults.len() as u64,
+        command_count: 0,
         audited_result_count: outcome.traces.figures.audited_result_count.unwrap_or(0),
         false_alarm_seed_count: outcome.has_lie_alarm.into(),
         named_site_count: count_exclusions(ExclusionKind::Named),

@@ -1,5 +1,6 @@
 //! Runs a scenario: advances the shards window by window, and applies setpoints and faults between windows.
 
+mod control_room;
 mod evidence;
 
 use crate::audit::Audit;
@@ -21,7 +22,7 @@ use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_runner::needs_renewal;
 use nexbridge_scenario::{NetworkModel, Scenario, Settings, Traces};
 use nexbridge_settlement::gateway::MAX_PRICE_CHANGE_COUNT;
-use nexbridge_types::{Instant, Manifest, NodeId, Setpoint, Signed};
+use nexbridge_types::{Instant, Manifest, NodeId, SecretKey, Setpoint, Signed};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -83,6 +84,7 @@ pub struct Simulation<'a> {
     world: World,
     shards: Vec<Shard>,
     operator: Operator,
+    authority_secret: SecretKey,
     /// Sorted by time.
     actions: VecDeque<(Instant, Action)>,
     now: Instant,
@@ -205,6 +207,7 @@ impl<'a> Simulation<'a> {
             world,
             shards,
             operator: Operator::new(fleet.operator),
+            authority_secret: fleet.authority,
             actions: build_schedule(scenario, time_base),
             now: Instant(0),
             window_index: 0,
@@ -342,7 +345,7 @@ impl<'a> Simulation<'a> {
 
     /// # Panics
     /// If `id` is not a member of the fleet.
-    fn update_host<T>(
+    pub(crate) fn update_host<T>(
         &mut self,
         id: NodeId,
         update: impl FnOnce(&mut Host, &mut BatteryBank) -> T,

@@ -1,0 +1,301 @@
+//! Judges a history by what the manual promises about commands. It uses no production code.
+
+use super::history::{Command, CommandRecord, History, Sample};
+use nexbridge_client::Outcome;
+use nexbridge_scenario::FaultAction;
+use nexbridge_types::Power;
+
+/// Of two commands that are closer than this, either may win.
+const CONCURRENCY_WINDOW_S: f64 = 0.2;
+/// From the delivery of a command until a site that it has not reached has ended its lease and its ramp.
+const GRACE_S: f64 = 5.0;
+/// The error of an expiry that the invariant `setpoint_expiry` allows.
+const MAX_EXPIRY_ERROR_S: f64 = 2.0;
+/// P1's deadline.
+const RESPONSE_DEADLINE_S: f64 = 10.0;
+/// This long after the last fault, the fleet is calm: every node has started and caught up.
+const RECOVERY_S: f64 = 15.0;
+/// A battery with less power is idle.
+const IDLE_POWER: Power = Power(1_000);
+const TOLERANCE: f64 = 0.01;
+
+type Rule = fn(&History, &Sample) -> Result<(), String>;
+
+const SAMPLE_RULES: [(&str, Rule); 7] = [
+    ("stop_holds", check_stop_holds),
+    ("release_ends_stops", check_release_ends_stops),
+    ("expired_setpoint", check_expired_setpoints),
+    ("refused_setpoint", check_refused_setpoints),
+    ("superseded_setpoint", check_superseded_setpoints),
+    ("removed_key", check_setpoints_of_removed_keys),
+    ("setpoint_followed", check_setpoint_is_followed),
+];
+
+/// Returns the first violation of each rule, as its name, a colon and the reason.
+pub fn check_history(history: &History) -> Vec<String> {
+    let check_rule = |(name, rule): (&str, Rule)| {
+        history.samples.iter().find_map(|sample| {
+            let reason = rule(history, sample).err()?;
+            Some(format!("{name}: at {:.1} s, {reason}", sample.time_s))
+        })
+    };
+    let mut violations = Vec::from_iter(SAMPLE_RULES.into_iter().filter_map(check_rule));
+    let undelivered = (history.commands.iter())
+        .find(|record| record.delivered_s.is_infinite() && history.is_delivery_due(record));
+    violations.extend(undelivered.map(|record| {
+        format!(
+            "order_delivered: {} in a calm fleet is {:?}",
+            describe_command(record),
+            record.outcome
+        )
+    }));
+    violations
+}
+
+fn describe_command(record: &CommandRecord) -> String {
+    let name = match record.command {
+        Command::Setpoint { power, .. } => format!("setpoint of {} kW", power.0 / 1000),
+        Command::Stop => "stop".into(),
+        Command::Release => "release".into(),
+    };
+    format!("the {name} of {:.1} s", record.given_s)
+}
+
+/// Whether `later` must win against `earlier`.
+fn precedes(earlier: &CommandRecord, later: &CommandRecord) -> bool {
+    earlier.given_s + CONCURRENCY_WINDOW_S < later.given_s
+}
+
+impl History {
+    fn is_calm(&self, start_s: f64, end_s: f64) -> bool {
+        (self.faults.iter())
+            .all(|fault| end_s < fault.time_s || fault.get_end_s() + RECOVERY_S <= start_s)
+    }
+
+    fn has_calm_time(&self, start_s: f64, end_s: f64) -> bool {
+        let recoveries = (self.faults.iter()).map(|fault| fault.get_end_s() + RECOVERY_S);
+        (recoveries.chain([start_s]))
+            .any(|time_s| (start_s..=end_s).contains(&time_s) && self.is_calm(time_s, time_s))
+    }
+
+    fn has_removed_key(&self, record: &CommandRecord) -> bool {
+        self.keys[record.key_index].removal_confirmed_s <= record.given_s
+    }
+
+    /// Whether every gateway had to accept the key of `record` from its start until `end_s`.
+    fn has_valid_key(&self, record: &CommandRecord, end_s: f64) -> bool {
+        let key = self.keys[record.key_index];
+        key.added_s <= record.given_s && end_s < key.removal_signed_s
+    }
+
+    /// Yields the commands that were given until `time_s` and may have an effect. A removed key may still stop
+    /// the fleet through a gateway that has missed the removal.
+    fn iterate_possible_commands(&self, time_s: f64) -> impl Iterator<Item = &CommandRecord> {
+        self.commands.iter().filter(move |record| {
+            record.given_s <= time_s
+                && record.outcome != Outcome::Refused
+                && (record.command == Command::Stop || !self.has_removed_key(record))
+        })
+    }
+
+    /// Yields the commands that must have had their effect at `time_s`.
+    fn iterate_effective_commands(&self, time_s: f64) -> impl Iterator<Item = &CommandRecord> {
+        (self.commands.iter()).filter(move |record| {
+            record.delivered_s + GRACE_S <= time_s && !self.has_removed_key(record)
+        })
+    }
+
+    /// Whether no release that was given until `time_s` may end `stop`.
+    fn is_unreleased(&self, stop: &CommandRecord, time_s: f64) -> bool {
+        stop.command == Command::Stop
+            && (self.iterate_possible_commands(time_s))
+                .all(|other| other.command != Command::Release || precedes(other, stop))
+    }
+
+    /// Whether a gateway has acknowledged `record` under a current key, and has since kept its disk and had the time
+    /// to write to it.
+    fn is_stored(&self, record: &CommandRecord) -> bool {
+        let has_kept_record = |id| {
+            !self.faults.iter().any(|fault| {
+                let is_early = fault.time_s <= record.answered_s;
+                fault.nodes.contains(id)
+                    && fault.time_s >= record.given_s
+                    && (fault.action.is_kill() && is_early
+                        || matches!(fault.action, FaultAction::Wipe | FaultAction::Rollback))
+            })
+        };
+        self.has_valid_key(record, record.answered_s)
+            && record.acknowledging_gateways.iter().any(has_kept_record)
+    }
+
+    /// Whether `stop` was in force at a gateway that has called `release` delivered, when that was given.
+    fn has_seen(&self, release: &CommandRecord, stop: &CommandRecord) -> bool {
+        let has_kept_running = |id| {
+            !self.faults.iter().any(|fault| {
+                fault.action.is_kill()
+                    && fault.nodes.contains(id)
+                    && (stop.given_s..release.answered_s).contains(&fault.time_s)
+            })
+        };
+        let has_common_gateway = (release.delivering_gateways.iter())
+            .any(|id| stop.acknowledging_gateways.contains(id) && has_kept_running(id));
+        stop.answered_s <= release.given_s && has_common_gateway
+            || self.has_calm_time(stop.answered_s + GRACE_S, release.given_s)
+    }
+
+    /// Whether each possible stop until `time_s` was seen by a release that was delivered by `delivered_s`.
+    fn is_released(&self, time_s: f64, delivered_s: f64) -> bool {
+        let mut stops = (self.iterate_possible_commands(time_s))
+            .filter(|record| record.command == Command::Stop);
+        stops.all(|stop| {
+            self.commands.iter().any(|release| {
+                release.command == Command::Release
+                    && release.delivered_s <= delivered_s
+                    && !self.has_removed_key(release)
+                    && self.has_seen(release, stop)
+            })
+        })
+    }
+
+    /// Whether `record` is a stop or a release that nothing may keep from being delivered.
+    fn is_delivery_due(&self, record: &CommandRecord) -> bool {
+        let end_s = record.given_s + GRACE_S;
+        let is_concurrent = |other: &CommandRecord| match other.command {
+            Command::Setpoint { .. } => !precedes(other, record),
+            _ => other.answered_s + GRACE_S >= record.given_s,
+        };
+        !matches!(record.command, Command::Setpoint { .. })
+            && record.is_connected
+            && self.is_calm(record.given_s, end_s)
+            && self.has_valid_key(record, end_s)
+            && (self.iterate_possible_commands(end_s))
+                .all(|other| std::ptr::eq(other, record) || !is_concurrent(other))
+    }
+
+    /// Fails for the first setpoint that a battery follows in `sample` although `find_objection` returns a reason.
+    fn check_followed_setpoints(
+        &self,
+        sample: &Sample,
+        find_objection: impl Fn(&CommandRecord, f64) -> Option<String>,
+    ) -> Result<(), String> {
+        for battery in &sample.batteries {
+            for record in &self.commands {
+                if let Command::Setpoint { power, hold_s } = record.command
+                    && battery.commanded_power == Some(power)
+                    && battery.power.0 * power.0.signum() >= IDLE_POWER.0
+                    && let Some(objection) = find_objection(record, hold_s)
+                {
+                    let (id, command) = (battery.site_id, describe_command(record));
+                    return Err(format!("site {id} delivers {command}, {objection}"));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A stop holds until a release that was given after it, with a key that was not removed: from its delivery, or
+/// else from when the links of a gateway that has stored it have returned.
+fn check_stop_holds(history: &History, sample: &Sample) -> Result<(), String> {
+    let time_s = sample.time_s;
+    let stored = history.commands.iter().filter(|record| {
+        history.has_calm_time(record.answered_s + GRACE_S, time_s) && history.is_stored(record)
+    });
+    let Some(stop) = (history.iterate_effective_commands(time_s).chain(stored))
+        .find(|record| history.is_unreleased(record, time_s))
+    else {
+        return Ok(());
+    };
+    let active = (sample.batteries.iter()).find(|battery| battery.power.0.abs() >= IDLE_POWER.0);
+    let subject = match active {
+        Some(battery) => format!("site {} has {} W", battery.site_id, battery.power.0),
+        None if sample.released_gateway_count > 0 && history.is_calm(time_s, time_s) => {
+            "a gateway shows no stop".into()
+        }
+        None => return Ok(()),
+    };
+    Err(format!("{subject} after {}", describe_command(stop)))
+}
+
+/// A delivered release ends the stops that it saw, for good. A refused stop needs none.
+fn check_release_ends_stops(history: &History, sample: &Sample) -> Result<(), String> {
+    let time_s = sample.time_s;
+    if sample.stopped_gateway_count > 0
+        && history.is_calm(time_s, time_s)
+        && history.is_released(time_s, time_s - GRACE_S)
+    {
+        return Err("a gateway shows a stop, although all were refused or released".into());
+    }
+    Ok(())
+}
+
+fn check_expired_setpoints(history: &History, sample: &Sample) -> Result<(), String> {
+    history.check_followed_setpoints(sample, |record, hold_s| {
+        (sample.time_s > record.given_s + hold_s + MAX_EXPIRY_ERROR_S)
+            .then(|| format!("whose hold was {hold_s} s"))
+    })
+}
+
+fn check_refused_setpoints(history: &History, sample: &Sample) -> Result<(), String> {
+    history.check_followed_setpoints(sample, |record, _| {
+        (record.outcome == Outcome::Refused).then(|| "which was refused".into())
+    })
+}
+
+/// A release supersedes setpoints only if it ends a stop.
+fn check_superseded_setpoints(history: &History, sample: &Sample) -> Result<(), String> {
+    let ends_stop = |release: &CommandRecord| {
+        history.commands.iter().any(|stop| {
+            stop.delivered_s <= release.given_s
+                && history.has_seen(release, stop)
+                && history.is_unreleased(stop, release.given_s.next_down())
+        })
+    };
+    history.check_followed_setpoints(sample, |record, _| {
+        let later = (history.iterate_effective_commands(sample.time_s)).find(|later| {
+            precedes(record, later) && (later.command != Command::Release || ends_stop(later))
+        });
+        Some(format!("which {} supersedes", describe_command(later?)))
+    })
+}
+
+/// [`check_stop_holds`] covers the releases of a removed key.
+fn check_setpoints_of_removed_keys(history: &History, sample: &Sample) -> Result<(), String> {
+    history.check_followed_setpoints(sample, |record, _| {
+        (history.has_removed_key(record)).then(|| "whose key was removed before".into())
+    })
+}
+
+/// A calm fleet without a stop follows the newest setpoint, if that was delivered or given to the calm fleet.
+fn check_setpoint_is_followed(history: &History, sample: &Sample) -> Result<(), String> {
+    let time_s = sample.time_s;
+    let is_due = |record: &&CommandRecord| {
+        record.delivered_s + RESPONSE_DEADLINE_S <= time_s
+            || record.is_connected
+                && record.given_s + RESPONSE_DEADLINE_S <= time_s
+                && history.is_calm(record.given_s, time_s)
+    };
+    let Some(record) = history.commands.iter().rfind(is_due) else {
+        return Ok(());
+    };
+    let Command::Setpoint { power, hold_s } = record.command else {
+        return Ok(());
+    };
+    let is_newest = (history.iterate_possible_commands(time_s))
+        .all(|other| std::ptr::eq(other, record) || precedes(other, record));
+    let total_w: i64 = (sample.batteries.iter().map(|battery| battery.power.0)).sum();
+    if (total_w - power.0).abs() as f64 > TOLERANCE * power.0.abs() as f64
+        && is_newest
+        && time_s < record.given_s + hold_s - MAX_EXPIRY_ERROR_S
+        && history.is_calm(time_s, time_s)
+        && history.has_valid_key(record, time_s)
+        && history.is_released(time_s, record.given_s)
+    {
+        let command = describe_command(record);
+        return Err(format!("the fleet has {total_w} W under {command}"));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests;

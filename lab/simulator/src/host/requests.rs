@@ -1,0 +1,194 @@
+//! What a host does for the control room: the work of a gateway's HTTP handlers, without HTTP.
+
+use super::Host;
+use crate::clock::TimeBase;
+use crate::command_services::CommandServices;
+use crate::process::{Process, Role};
+use anyhow::{Context, Result};
+use nexbridge_api::{Acknowledgement, Refusal};
+use nexbridge_commands::UnconfirmedOrder;
+use nexbridge_gateway::view::{
+    DELIVERY_TIMEOUT, FleetView, ORDER_CONFIRMATION_TIMEOUT, VerifiedOrder, VerifiedSetpoint,
+};
+use nexbridge_protocol::Node;
+use nexbridge_types::{Instant, Manifest, Power, SecretKey, StopState};
+use std::sync::Arc;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ProcessState {
+    Dead,
+    Paused,
+    Running,
+}
+
+enum AcceptedCommand {
+    Setpoint { sequence: u64 },
+    Order(StopState),
+}
+
+/// A request whose answer waits for the mesh.
+pub struct PendingAnswer {
+    command: AcceptedCommand,
+    /// On the process's clock.
+    accepted_at: Instant,
+    acknowledgement: Acknowledgement,
+}
+
+fn parse_json<T: serde::de::DeserializeOwned>(body: &[u8]) -> T {
+    serde_json::from_slice(body).expect("the client sends valid JSON")
+}
+
+impl Process {
+    fn split_gateway(&mut self) -> (&mut FleetView, &mut Node, &mut CommandServices) {
+        let (Role::Gateway(gateway, _), Some(services)) = (&mut self.role, &mut self.commands)
+        else {
+            panic!("the process is no gateway with command services");
+        };
+        (&mut gateway.view, &mut self.event_loop.node, services)
+    }
+}
+
+impl Host {
+    pub fn get_process_state(&self) -> ProcessState {
+        match self.process {
+            None => ProcessState::Dead,
+            Some(_) if self.is_paused => ProcessState::Paused,
+            Some(_) => ProcessState::Running,
+        }
+    }
+
+    /// The next process runs the command services, with these files and this key.
+    pub fn install_manifest(&mut self, manifest: Arc<Manifest>, secret: Option<SecretKey>) {
+        self.manifest = (manifest.build_node_manifest(self.id)).expect("the host is a member");
+        self.installed_manifest = Some(manifest);
+        if let Some(secret) = secret {
+            self.secret = secret;
+        }
+    }
+
+    /// Returns the power of the setpoint that the running process follows.
+    pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {
+        let process = self.process.as_ref().filter(|_| !self.is_paused)?;
+        (process.event_loop.node).get_commanded_power(process.clock.read(now))
+    }
+
+    fn wake_process(&mut self, now: Instant) -> &mut Process {
+        self.wake_at = now;
+        let process = self.process.as_mut().expect("the process is running");
+        process.event_loop.wake_services(process.clock.read(now));
+        process
+    }
+
+    /// Returns the gateway's newest revision.
+    pub fn submit_manifest_update(&mut self, now: Instant, update: &[u8]) -> Result<u64> {
+        (self.is_running().then_some(())).context("the gateway does not answer")?;
+        let (_, _, services) = self.wake_process(now).split_gateway();
+        services.manifests.apply_update(update)?;
+        Ok(services.manifests.get_log_revision())
+    }
+
+    /// # Panics
+    /// If the host is not a running gateway.
+    pub fn submit_command(
+        &mut self,
+        (now, time_base): (Instant, TimeBase),
+        path: &str,
+        body: &[u8],
+    ) -> Result<PendingAnswer, Refusal> {
+        let wall_time = self.clock.read(now, time_base).wall_time;
+        let process = self.wake_process(now);
+        let now = process.clock.read(now);
+        let (view, node, services) = process.split_gateway();
+        let (command, acknowledgement) = if path == "v1/setpoints" {
+            let request = VerifiedSetpoint::new(parse_json(body), view.get_parameters())?;
+            let sequence = request.get_setpoint().sequence;
+            let acknowledgement = view.handle_setpoint_request(now, node, wall_time, request)?;
+            (AcceptedCommand::Setpoint { sequence }, acknowledgement)
+        } else {
+            let request = VerifiedOrder::new(parse_json(body), view.get_parameters())?;
+            let state = request.get_order().state;
+            let acknowledgement =
+                view.handle_order_request(now, node, wall_time, &mut services.stop, request)?;
+            (AcceptedCommand::Order(state), acknowledgement)
+        };
+        Ok(PendingAnswer {
+            command,
+            accepted_at: now,
+            acknowledgement,
+        })
+    }
+
+    /// # Panics
+    /// If the process that has returned `pending` is not running.
+    pub fn poll_answer(
+        &mut self,
+        now: Instant,
+        pending: &PendingAnswer,
+    ) -> Option<Acknowledgement> {
+        let process = self.process.as_mut().expect("the process is running");
+        let now = process.clock.read(now);
+        let (view, node, services) = process.split_gateway();
+        let elapsed = now - pending.accepted_at;
+        let mut acknowledgement = pending.acknowledgement.clone();
+        match pending.command {
+            AcceptedCommand::Setpoint { sequence } => {
+                let context = view.build_submission_context(now);
+                acknowledgement.holds_command &= elapsed < DELIVERY_TIMEOUT
+                    && context.check_delivery(node, sequence, pending.accepted_at)?;
+            }
+            AcceptedCommand::Order(state) => {
+                let outcome = services.stop.check_delivery(state);
+                if !matches!(outcome, Ok(()) | Err(UnconfirmedOrder::Superseded))
+                    && elapsed < ORDER_CONFIRMATION_TIMEOUT
+                {
+                    return None;
+                }
+                acknowledgement.holds_command = outcome.is_ok();
+                acknowledgement.unconfirmed_reason = outcome.err().map(|error| error.to_string());
+            }
+        }
+        Some(acknowledgement)
+    }
+
+    /// Does what the disk and a gateway's other threads do with the command services after a pass.
+    pub(super) fn finish_command_pass(&mut self, now: Instant, time_base: TimeBase) {
+        let Some(process) = &mut self.process else {
+            return;
+        };
+        let Some(services) = &mut process.commands else {
+            return;
+        };
+        let local_now = process.clock.read(now);
+        if let Some(deadline) = services.advance_disk(local_now, &mut self.disk.directory) {
+            self.wake_at = (self.wake_at).min(process.clock.compute_wake_time(now, deadline));
+        }
+        if let Role::Gateway(gateway, pool) = &mut process.role {
+            let (node, clocks) = (&process.event_loop.node, self.clock.read(now, time_base));
+            gateway
+                .view
+                .set_stop_order(local_now, services.stop.get_order());
+            gateway
+                .view
+                .synchronize_node(local_now, node, clocks.wall_time);
+            let manifest = services.manifests.get_manifest().expect("it is a gateway");
+            pool.set_published_revision(services.manifests.get_log_revision());
+            if gateway.replace_manifest(&manifest) {
+                (pool.set_manifest(local_now, manifest)).expect("a store in memory cannot fail");
+                self.wake_process(now);
+            }
+        }
+    }
+
+    pub(super) fn date_stop(&mut self, now: Instant, time_base: TimeBase) {
+        if let Some(process) = &mut self.process
+            && let Some(services) = &mut process.commands
+            && self.id.is_gateway()
+        {
+            let (node, local_now) = (&process.event_loop.node, process.clock.read(now));
+            let time = (node.get_fleet_time(local_now)).filter(|_| node.has_established_time());
+            if (services.stop).date_stop(time, &self.secret, || self.clock.read(now, time_base)) {
+                process.event_loop.wake_services(local_now);
+            }
+        }
+    }
+}
