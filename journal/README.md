@@ -82,7 +82,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [An exact diameter from bit-parallel searches, and random repair links](topology-check.md)
 - [Children end through a watchdog, and restarts wait for the drain](process-supervision.md)
 
-## Test rigs
+## Test rigs and code structure
 
 - [A closed-form battery model](battery-model.md)
 - [Network emulator](network-emulator.md)
@@ -90,6 +90,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [What a simulated day costs](simulator-parallelism.md)
 - [What the random fault campaign draws, and what it found](simulator-campaigns.md)
 - [Keeping background work out of the response time](background-load.md)
+- [Crates that show the architecture](crate-layout.md)
 
 ## Measurements and reviews
 
