@@ -1,6 +1,6 @@
 //! What a host's cores do during a run, sampled from `/proc/stat`.
 
-use super::part::Series;
+use super::series::Series;
 use crate::Interrupt;
 use crate::clock::RunClock;
 use anyhow::{Context, Result};

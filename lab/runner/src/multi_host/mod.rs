@@ -11,6 +11,7 @@ mod merge;
 mod part;
 mod phases;
 mod segments;
+mod series;
 
 pub use merge::{MergedRun, merge_parts};
 

@@ -2,6 +2,7 @@
 
 use super::clock_sync::ClockEstimate;
 use super::load::LoadSeries;
+use super::series::Series;
 use anyhow::{Context, Result};
 use flate2::Compression;
 use flate2::read::GzDecoder;
@@ -19,34 +20,6 @@ pub const PART_SUFFIX: &str = ".part.json.gz";
 pub const POWER_SAMPLES_PER_S: f64 = 100.0;
 /// Power is rounded to this fraction of the host's discharge rating, a hundredth of P1's floor.
 const POWER_RESOLUTION: f64 = 1e-6;
-
-/// Values rounded to multiples of `resolution`, stored as differences.
-#[derive(Serialize, Deserialize)]
-pub struct Series {
-    resolution: f64,
-    deltas: Vec<i64>,
-}
-
-impl Series {
-    pub fn encode(resolution: f64, values: impl IntoIterator<Item = f64>) -> Self {
-        let deltas = values.into_iter().scan(0, |previous, value| {
-            let count = (value / resolution).round() as i64;
-            Some(count - std::mem::replace(previous, count))
-        });
-        Self {
-            resolution,
-            deltas: deltas.collect(),
-        }
-    }
-
-    pub fn decode(&self) -> impl Iterator<Item = f64> {
-        self.deltas.iter().scan(0_i64, |count, delta| {
-            *count = count.wrapping_add(*delta);
-            // Rounding to 6 decimals undoes the binary error of the resolution.
-            Some((*count as f64 * self.resolution * 1e6).round() / 1e6)
-        })
-    }
-}
 
 /// The columns `time_s`, `power_w`, `soc_percent` and `net_energy_wh` of each site.
 #[derive(Serialize, Deserialize)]
