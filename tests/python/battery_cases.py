@@ -1,5 +1,6 @@
 """One case per deviation of real devices: the fleet's power is right, or a message names the cause."""
 
+import json
 import math
 import re
 import shutil
@@ -177,6 +178,56 @@ def check_ignored_revert_timer(fleet: BatteryFleet) -> None:
     assert devices[0].inverter.setpoints[-1][1] == 0
 
 
+def check_whole_second_timer(fleet: BatteryFleet) -> None:
+    devices = serve_equal_devices(fleet, Deviation(counts_whole_seconds=True))
+    assert "an error from -1.00 to +0.00 s" in fleet.commission_fleet()
+    follow_reversal(fleet)
+    timeouts_s = [device.get_point("704.WSetRvrtTms") for device in devices]
+    assert timeouts_s == [2] * SITE_COUNT
+
+
+def check_timer_that_needs_its_own_write(fleet: BatteryFleet) -> None:
+    """A crashed site's battery holds its power, which `ExecStopPost` leaves alone, and then reverts."""
+    devices = serve_equal_devices(fleet, Deviation(needs_timer_write=True))
+    follow_reversal(fleet)
+    fleet.follow_setpoint(3_000_000)
+    index = max(range(SITE_COUNT), key=lambda i: devices[i].inverter.update_power())
+    inverter = devices[index].inverter
+    fleet.sites[index].kill()
+    fleet.sites[index].wait(TIMEOUT_S)
+    fleet.run_command(f"site idle --after-crash {fleet.build_site_options(index)}")
+    assert inverter.setpoints[-1][1] > 0
+    wait_until("the battery reverts", lambda: abs(inverter.update_power()) < 1)
+
+
+def check_long_watchdog_after_crash(fleet: BatteryFleet) -> None:
+    devices = [SunSpec704(Deviation(min_watchdog_s=40)), Fems(IDEAL)]
+    fleet.serve_batteries(devices)
+    for options, device in zip(fleet.options, devices, strict=True):
+        fleet.run_command(f"site idle {options}")
+        device.inverter.set_power(RATING_W, 60)
+        fleet.run_command(f"site idle --after-crash {options}")
+        assert device.inverter.setpoints[-1][1] == 0
+
+
+def check_request_gap(fleet: BatteryFleet) -> None:
+    """No device file states the pause of site 0's battery."""
+    device = SunSpec704(Deviation(min_request_gap_s=0.3))
+    serve_one_faulty_device(fleet, device)
+    assert "needs up to 0.33 s between requests" in fleet.commission_site(0)
+    profile = json.loads((fleet.directory / "fleet/keys/0.inverter.json").read_text())
+    assert profile["request_interval_s"] == 0.33
+    fleet.start_nodes()
+    fleet.wait_for_text(0, ": in service")
+    log_length = len(fleet.read_log(0))
+    # The other sites cannot deliver this power by themselves.
+    power_w = SITE_COUNT * RATING_W - RATING_W // 2
+    fleet.hold_setpoint(power_w)
+    wait_until("site 0 discharges", lambda: device.inverter.update_power() > 450_000)
+    fleet.wait_for_power(power_w)
+    assert "WARN" not in fleet.read_log(0)[log_length:]
+
+
 def check_cause(device: Device, cause: str, fleet: BatteryFleet) -> None:
     """The other sites cover for the device."""
     serve_one_faulty_device(fleet, device)
@@ -283,6 +334,8 @@ CASES: dict[str, Callable[[BatteryFleet], None]] = {
     "slow_replies": partial(
         check_commissioned_deviation, Deviation(response_delay_s=0.3)
     ),
+    "request_gap": check_request_gap,
+    "whole_second_timer": check_whole_second_timer,
     "write_rate_and_heartbeat": check_write_rate_and_heartbeat,
     "slow_refresh": partial(check_commissioned_deviation, Deviation(refresh_s=1)),
     "dead_time": partial(check_commissioned_deviation, Deviation(dead_time_s=1.2)),
@@ -342,6 +395,8 @@ CASES: dict[str, Callable[[BatteryFleet], None]] = {
         "discharging derated to 200.0 kW: the device reports a limit",
         fleet,
     ),
+    "timer_that_needs_its_own_write": check_timer_that_needs_its_own_write,
+    "long_watchdog_after_crash": check_long_watchdog_after_crash,
     "own_control": check_own_control,
     "live_limit_and_standby": check_live_limit_and_standby,
     "emptied_disk": check_emptied_disk,

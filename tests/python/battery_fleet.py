@@ -96,12 +96,14 @@ class BatteryFleet:
         arguments = f"site commission {self.build_site_options(index)}"
         return self.run_command(arguments, exit_code, COMMISSION_TIMEOUT_S)
 
-    def commission_fleet(self) -> None:
-        """The devices must be equal, because all get the first one's profile."""
-        print(self.commission_site(0))
+    def commission_fleet(self) -> str:
+        """The devices must be equal, because all get the first one's profile. Returns the output."""
+        output = self.commission_site(0)
+        print(output)
         keys = self.directory / "fleet/keys"
         for index in range(1, SITE_COUNT):
             shutil.copy(keys / "0.inverter.json", keys / f"{index}.inverter.json")
+        return output
 
     def start_site(self, index: int, environment: dict[str, str] | None = None) -> None:
         arguments = f"site {self.build_site_options(index)}"

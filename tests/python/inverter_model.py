@@ -24,6 +24,10 @@ class Deviation:
     # The power that another controller enforces.
     override_w: float | None = None
     ignores_revert_timer: bool = False
+    # A free-running task counts the timer down once a second, so it expires up to 1 s early.
+    counts_whole_seconds: bool = False
+    # Only a write of the timeout restarts the timer, which is all that SunSpec certifies.
+    needs_timer_write: bool = False
     meter_gain: float = 1.0
     meter_offset_w: float = 0.0
     refresh_s: float = 0.0
@@ -33,6 +37,8 @@ class Deviation:
     lost_start_s: float = 0.0
     max_read_count: int = 125
     min_watchdog_s: int = 1
+    # A request that follows the latest answered one sooner gets no response.
+    min_request_gap_s: float = 0.0
 
 
 class Inverter:
@@ -49,6 +55,7 @@ class Inverter:
         self._time = time.monotonic()
         self._refresh_time = self._time
         self._revert_time = math.inf
+        self._tick_time = self._time
         self._delayed_setpoints: deque[tuple[float, float]] = deque()
         self._setpoint_w = 0.0
         self._ramped_w = 0.0
@@ -65,8 +72,17 @@ class Inverter:
             now = time.monotonic()
             self.setpoints.append((now, power_w))
             self._delayed_setpoints.append((now + self.deviation.dead_time_s, power_w))
+        if not self.deviation.needs_timer_write:
+            self.restart_timer(watchdog_s)
+
+    def restart_timer(self, watchdog_s: float) -> None:
+        self.update_power()
+        with self._lock:
+            revert_time = time.monotonic() + watchdog_s
+            if self.deviation.counts_whole_seconds:
+                revert_time -= (revert_time - self._tick_time) % 1
             has_timer = watchdog_s > 0 and not self.deviation.ignores_revert_timer
-            self._revert_time = now + watchdog_s if has_timer else math.inf
+            self._revert_time = revert_time if has_timer else math.inf
 
     def update_power(self) -> float:
         """Advances to the present, and returns the true power."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import struct
 import threading
@@ -143,6 +144,8 @@ class SunSpec704(SunSpecDevice):
             and watchdog_s < self.inverter.deviation.min_watchdog_s
         ):
             return ExcCodes.ILLEGAL_VALUE
+        if "704.WSetRvrtTms" in names:
+            self.inverter.restart_timer(watchdog_s)
         if names & {"704.WSet", "704.WSetPct"}:
             if self.get_point("704.WSetMod") == 1:
                 point, unit_w = "704.WSet", 1.0
@@ -261,6 +264,9 @@ class DeviceServer:
         self._random = random.Random(seed)
         self._lock = asyncio.Lock()
         self._ready_time = 0.0
+        self._answer_time = -math.inf
+        # Whether the latest request came too early, so that it gets no response.
+        self._is_dropping = False
 
     async def start_server(self) -> ModbusTcpServer:
         device = self._device
@@ -283,7 +289,10 @@ class DeviceServer:
             )
 
     def _filter_packet(self, is_sending: bool, packet: bytes) -> bytes:
-        return b"" if is_sending and time.monotonic() < self._ready_time else packet
+        now = time.monotonic()
+        if is_sending:
+            return b"" if now < self._ready_time or self._is_dropping else packet
+        return packet
 
     async def _handle_request(
         self,
@@ -295,6 +304,12 @@ class DeviceServer:
         values: list[int] | list[bool] | None,
     ) -> ExcCodes | None:
         device, deviation = self._device, self._device.inverter.deviation
+        self._is_dropping = (
+            time.monotonic() - self._answer_time < deviation.min_request_gap_s
+        )
+        if self._is_dropping:
+            return ExcCodes.DEVICE_BUSY
+        self._answer_time = time.monotonic()
         if deviation.response_delay_s:
             async with self._lock:
                 await asyncio.sleep(deviation.response_delay_s)

@@ -113,7 +113,7 @@ def test_units_start_the_daemon_report_readiness_and_idle_a_crashed_site(
             assert command.startswith(f"{prefix}/bin/nexbridged ")
             run_service(command, tmp_path)
         for instance, result, expected_output in [
-            ("0", "signal", b"wrote 0 W\n"),
+            ("0", "signal", b"the battery's watchdog returns it to 0 W\n"),
             ("0", "success", b""),
             ("g0", "signal", b""),
         ]:

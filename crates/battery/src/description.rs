@@ -4,6 +4,7 @@ use crate::measurement::list_points;
 use crate::modbus::MAX_READ_COUNT;
 use crate::point::PointType;
 use crate::{Point, REVERT_TIMEOUT};
+use nexbridge_types::battery::TimerTolerance;
 use serde::Deserialize;
 use std::path::Path;
 use std::str::FromStr;
@@ -14,6 +15,8 @@ pub const DEFAULT_METER_DEVICE: &str = "sunspec-meter";
 pub(crate) const MAX_WATCHDOG_S: u16 = 60;
 /// The controller cannot follow a command with fewer writes.
 const MAX_WRITE_INTERVAL_MS: u16 = 2_000;
+/// With longer pauses, one setpoint and one poll would take longer than the dispatch deadline of 10 s.
+const MAX_REQUEST_INTERVAL_MS: u16 = 1_500;
 
 const BUILT_IN_DEVICES: [(&str, &str); 5] = [
     ("sunspec-704", include_str!("../devices/sunspec-704.toml")),
@@ -97,6 +100,17 @@ pub(crate) struct Assignment {
     pub when: Option<Condition>,
 }
 
+impl Assignment {
+    /// The value of a SunSpec setting, which needs no write while the device holds it. The meaning of a write to any
+    /// other register is the vendor's, and may be a command.
+    pub fn get_setting(&self) -> Option<f64> {
+        match self.value {
+            Value::Constant(value) if self.point.model.is_some() => Some(value),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Fault {
@@ -129,6 +143,7 @@ pub struct DeviceDescription {
     /// When the watchdog expires, the device returns to its own control instead of 0 W.
     pub(crate) resumes_own_control: bool,
     min_write_interval_ms: u16,
+    min_request_interval_ms: u16,
     max_read_count: Option<u16>,
     /// The device fits the scale factor of `power` to the power. The driver finds that out by itself only if the
     /// range at 0 W is small enough to be exceeded safely. See journal/bugs/driver-10-automatic-power-scale.md.
@@ -142,6 +157,11 @@ pub struct DeviceDescription {
     /// Whether [`Self::with_power_sign`] has reversed the sign of `power`.
     #[serde(skip)]
     pub(crate) is_power_negated: bool,
+    /// What the site's profile says about the revert timer and about the pause between requests.
+    #[serde(skip)]
+    pub(crate) timer_tolerance: Option<TimerTolerance>,
+    #[serde(skip)]
+    pub(crate) measured_request_interval: Duration,
 }
 
 impl DeviceDescription {
@@ -199,8 +219,17 @@ impl DeviceDescription {
             "`watchdog_s` must be from 1 to 60",
         )?;
         require(
-            self.min_write_interval_ms <= MAX_WRITE_INTERVAL_MS.min(500 * self.get_watchdog_s()),
-            "`min_write_interval_ms` must be at most 2000, and at most half of `watchdog_s`",
+            self.min_write_interval_ms <= MAX_WRITE_INTERVAL_MS,
+            "`min_write_interval_ms` must be at most 2000",
+        )?;
+        require(
+            self.min_request_interval_ms <= MAX_REQUEST_INTERVAL_MS,
+            "`min_request_interval_ms` must be at most 1500",
+        )?;
+        require(
+            self.find_timer().is_some()
+                || self.min_write_interval_ms <= 500 * self.get_watchdog_s(),
+            "`min_write_interval_ms` must be at most half of `watchdog_s`",
         )?;
         require(
             (1..=MAX_READ_COUNT).contains(&self.get_max_read_count()),
@@ -245,6 +274,15 @@ impl DeviceDescription {
         self
     }
 
+    pub(crate) fn get_timer_tolerance(&self) -> TimerTolerance {
+        self.timer_tolerance.unwrap_or(TimerTolerance::SUNSPEC)
+    }
+
+    pub(crate) fn get_min_request_interval(&self) -> Duration {
+        Duration::from_millis(self.min_request_interval_ms.into())
+            .max(self.measured_request_interval)
+    }
+
     pub(crate) fn get_watchdog_s(&self) -> u16 {
         self.watchdog_s.unwrap_or(REVERT_TIMEOUT.as_secs() as u16)
     }
@@ -262,6 +300,15 @@ impl DeviceDescription {
         let mut assignments = self.start.iter().chain(&self.setpoint);
         let timer = assignments.find(|assignment| assignment.value == Value::WatchdogSeconds)?;
         Some(&timer.point)
+    }
+
+    /// The step of `start` that every setpoint repeats. SunSpec certifies only that a write of the timeout restarts a
+    /// timer. Any other register may be a stored parameter, whose flash memory such writes would wear.
+    pub(crate) fn find_repeated_timer(&self) -> Option<&Assignment> {
+        let is_timer = |assignment: &Assignment| assignment.value == Value::WatchdogSeconds;
+        (self.start.iter()).find(|step| {
+            is_timer(step) && step.point.model.is_some() && !self.setpoint.iter().any(is_timer)
+        })
     }
 
     /// The points that take the setpoint's power.
@@ -311,7 +358,12 @@ mod tests {
             ("watchdog_s = 61", "from 1 to 60"),
             ("watchdog = 5", "unknown field `watchdog`"),
             ("start = []", "needs a watchdog"),
-            ("min_write_interval_ms = 1500", "half of `watchdog_s`"),
+            (
+                "start = []\nwatchdog_s = 2\nmin_write_interval_ms = 1500",
+                "half of `watchdog_s`",
+            ),
+            ("min_write_interval_ms = 2001", "at most 2000"),
+            ("min_request_interval_ms = 1501", "at most 1500"),
             ("max_read_count = 3", "must hold the longest number"),
             ("max_read_count = 0", "from 1 to 125"),
             ("power = ['701.Watts']", "unknown point `701.Watts`"),

@@ -83,7 +83,7 @@ pub(crate) fn list_points(description: &DeviceDescription) -> Vec<(Point, Schedu
         (&description.power, Schedule::EveryPoll),
         (&description.discharged_energy, Schedule::EveryPoll),
         (&description.charged_energy, Schedule::EveryPoll),
-        (&description.charge_percent, Schedule::EveryPoll),
+        (&description.charge_percent, Schedule::Level),
         (&description.percent_of, Schedule::BeforeWrite),
         (&description.capacity, Schedule::Periodic),
         (&description.max_charge, Schedule::Periodic),
@@ -97,8 +97,10 @@ pub(crate) fn list_points(description: &DeviceDescription) -> Vec<(Point, Schedu
     }
     let start_points = (description.start.iter())
         .map(|step| (step.when.as_ref()).map_or(&step.point, |condition| &condition.point));
+    let settings = (description.setpoint.iter()).filter(|entry| entry.get_setting().is_some());
     for point in (description.faults.iter().map(|fault| &fault.point))
         .chain(start_points)
+        .chain(settings.map(|entry| &entry.point))
         .chain(description.find_timer())
         .chain(&description.heartbeat)
     {

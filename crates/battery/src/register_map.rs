@@ -12,11 +12,15 @@ use std::time::Duration;
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// The same for a block with the identity, which can change behind a gateway that keeps the connection.
 const IDENTITY_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+/// A slow device's blocks are read only once in this many request cycles, so that its setpoints wait less.
+const REFRESH_CYCLE_COUNT: u32 = 2;
 
 /// When a point is read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Schedule {
     EveryPoll,
+    /// With every poll, except those that follow each other closely.
+    Level,
     BeforeWrite,
     Periodic,
     /// Rarely, and before the first measurement after refused ones.
@@ -55,6 +59,10 @@ impl Block {
 
     fn has_schedule(&self, schedule: Schedule) -> bool {
         self.spans.iter().any(|span| span.schedule == schedule)
+    }
+
+    fn is_measurement(&self) -> bool {
+        self.has_schedule(Schedule::EveryPoll) || self.has_schedule(Schedule::Level)
     }
 
     fn build_request(&self) -> Request {
@@ -173,27 +181,36 @@ impl RegisterMap {
         Ok(())
     }
 
-    /// The measurements, the blocks that were never read, and the oldest of the others.
-    pub fn select_poll_blocks(&self, now: Instant) -> impl Iterator<Item = usize> {
+    /// The blocks that were never read, the charge level if `has_level`, and the oldest of the others. The power and
+    /// the energy come last, so that they are current at the end of the poll.
+    pub fn select_poll_blocks(
+        &self,
+        now: Instant,
+        has_level: bool,
+        request_cycle: Duration,
+    ) -> impl Iterator<Item = usize> {
         let oldest_index = (self.blocks.iter().enumerate())
-            .filter(|(_, block)| !block.has_schedule(Schedule::EveryPoll))
+            .filter(|(_, block)| !block.is_measurement())
             .filter_map(|(index, block)| {
                 let interval = if block.has_schedule(Schedule::Identity) {
                     IDENTITY_REFRESH_INTERVAL
                 } else {
-                    MIN_REFRESH_INTERVAL
+                    MIN_REFRESH_INTERVAL.max(REFRESH_CYCLE_COUNT * request_cycle)
                 };
                 let read_at = block.read_at.filter(|time| now - *time >= interval)?;
                 Some((read_at, index))
             })
             .min()
             .map(|(_, index)| index);
-        (0..self.blocks.len()).filter(move |&index| {
-            let block = &self.blocks[index];
-            block.read_at.is_none()
-                || block.has_schedule(Schedule::EveryPoll)
-                || Some(index) == oldest_index
-        })
+        let has_power = |index: &usize| self.blocks[*index].has_schedule(Schedule::EveryPoll);
+        let others = (0..self.blocks.len()).filter(move |index| {
+            let block = &self.blocks[*index];
+            !has_power(index)
+                && (block.read_at.is_none()
+                    || has_level && block.has_schedule(Schedule::Level)
+                    || Some(*index) == oldest_index)
+        });
+        others.chain((0..self.blocks.len()).filter(has_power))
     }
 
     pub fn select_scale_blocks(&self) -> impl Iterator<Item = usize> {
@@ -229,7 +246,7 @@ impl RegisterMap {
             block.read_at = None;
             return false;
         }
-        let has_recovered = block.has_schedule(Schedule::EveryPoll)
+        let has_recovered = block.is_measurement()
             && block.registers.is_empty()
             && previous_exception.is_some()
             && exception.is_none();

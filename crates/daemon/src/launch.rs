@@ -14,7 +14,7 @@ pub struct Arguments {
     /// The id of a site or gateway
     #[arg(long = "process", value_name = "NAME")]
     name: String,
-    /// Do not start the node; write 0 W to its battery, unless SERVICE_RESULT is `success`
+    /// Do not start the node; run `site idle --after-crash` for it, unless SERVICE_RESULT is `success`
     #[arg(long)]
     after_exit: bool,
 }
@@ -36,7 +36,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     Err(Command::new(program)
-        .args(["site", "idle"])
+        .args(["site", "idle", "--after-crash"])
         .args(node_arguments)
         .exec()
         .into())

@@ -12,5 +12,5 @@ pub mod profile;
 mod settings;
 mod watchdog;
 
-pub use process::{SiteOptions, idle_battery_on_panic, run_site};
+pub use process::{SiteOptions, call_driver_on_panic, run_site};
 pub use settings::{OwnerSettings, SettingsChange, read_owner_limits};

@@ -20,11 +20,13 @@ use nexbridge_node::{
     Runtime, RuntimeOptions, build_background_executor, lock_data_directory, read_clock,
 };
 use nexbridge_protocol::PlaintextTap;
-use nexbridge_types::inverter::{BatteryCondition, Cause};
+use nexbridge_types::inverter::{BatteryCondition, Cause, InverterProfile};
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 pub struct SiteOptions {
     pub key_path: PathBuf,
@@ -66,16 +68,17 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     let manifest_store = ManifestStore::open_site(installed_manifest, &options.data_directory);
     let manifest = manifest_store.get_node_manifest();
 
-    idle_battery_on_panic(options.battery.clone());
+    let profile = load_profile(&get_profile_path(&options.key_path))?;
+    let battery = options.battery.with_profile(profile);
+    call_driver_on_panic(battery.clone(), |driver| {
+        driver.idle_after_crash().map(drop)
+    });
     let mut runtime = Runtime::new(RuntimeOptions {
         secret: secret.clone(),
         manifest: manifest.clone(),
         listen: options.listen,
-        battery: Some((
-            options.battery,
-            ChargeOffset::from_seed(seeds.charge_offset),
-        )),
-        profile: load_profile(&get_profile_path(&options.key_path))?,
+        battery: Some((battery, ChargeOffset::from_seed(seeds.charge_offset))),
+        profile,
         data_directory: options.data_directory.clone(),
         clock_offset_path: options.clock_offset_path,
     })?;
@@ -127,13 +130,15 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         watchdog_state.set_active(status.resumes_own_control || !get_device(node).is_idle(now));
         let cause = Cause::FrozenMeter;
         watchdog_state.set_meter_frozen(condition == BatteryCondition::OutOfService { cause });
-        let stop_time = get_device(node).get_stop_time();
+        let profile = get_device(node).get_profile();
+        let lateness_s = InverterProfile::get_timer_tolerance(profile).max_error_s;
+        let stop_time = (get_device(node).get_stop_time())
+            .saturating_add(Duration::from_secs_f64(lateness_s.max(0.0)));
         watchdog_timeout = compute_watchdog_timeout(watchdog_timeout, condition, status, stop_time);
         watchdog_state.set_watchdog_timeout(watchdog_timeout);
-        if let Some(profile) = get_device(node).get_profile() {
-            watchdog_state
-                .set_refresh_period(std::time::Duration::from_secs_f64(profile.refresh_s));
-        }
+        let refresh_period =
+            Duration::from_secs_f64(profile.map_or(0.0, |profile| profile.refresh_s));
+        watchdog_state.set_refresh_period(refresh_period + 2 * status.request_cycle);
         let enrolled = &node.get_manifest().member.nameplate;
         battery_observer.update_battery_report(BatteryReport::new(condition, status, enrolled));
     });
@@ -156,12 +161,15 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
 }
 
 /// A panic aborts the process, so the hook is the last code that runs. It opens its own connection.
-pub fn idle_battery_on_panic(options: DriverOptions) {
+pub fn call_driver_on_panic(
+    options: DriverOptions,
+    action: fn(&mut BlockingDriver) -> io::Result<()>,
+) {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
         let driver = BlockingDriver::open(options.clone(), read_clock);
-        if let Err(error) = driver.and_then(|mut driver| driver.idle_battery()) {
+        if let Err(error) = driver.and_then(|mut driver| action(&mut driver)) {
             log::warn!("{error}");
         }
     }));

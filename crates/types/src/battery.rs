@@ -9,9 +9,61 @@ use std::time::Duration;
 /// Bound of the secret charge offset, in percentage points. See `journal/charge-offset.md`.
 pub const MAX_CHARGE_OFFSET_PERCENT: f64 = 0.75;
 
-/// Time after the last setpoint write at which an inverter returns to 0 W by itself. The other sites take
+/// The shortest time after the last setpoint write at which an inverter returns to 0 W by itself. The other sites take
 /// over a lost site's share no sooner. See `journal/leases.md`.
 pub const REVERT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A site renews its setpoint within this time.
+pub const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The times after a write between which the inverter starts to return to 0 W, unless another write follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RevertWindow {
+    pub earliest: Duration,
+    pub latest: Duration,
+}
+
+/// The bounds of the time by which a revert timer expires after its timeout. An early expiry is negative.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TimerTolerance {
+    pub min_error_s: f64,
+    pub max_error_s: f64,
+}
+
+impl TimerTolerance {
+    pub const EXACT: Self = Self {
+        min_error_s: 0.0,
+        max_error_s: 0.0,
+    };
+    /// What SunSpec's conformance tests allow.
+    pub const SUNSPEC: Self = Self {
+        min_error_s: -2.0,
+        max_error_s: 2.0,
+    };
+
+    pub fn is_valid(self) -> bool {
+        (Self::SUNSPEC.min_error_s..=self.max_error_s).contains(&self.min_error_s)
+            && self.max_error_s <= Self::SUNSPEC.max_error_s
+    }
+
+    /// Returns the shortest timeout, in whole seconds, that cannot expire within `write_gap` after a write, nor
+    /// within two renewals.
+    pub fn select_timeout(self, write_gap: Duration) -> Duration {
+        let write_gap_s = write_gap.max(2 * MAX_RENEWAL_INTERVAL).as_secs_f64();
+        let timeout_s = (write_gap_s - self.min_error_s.min(0.0)).ceil();
+        Duration::from_secs(timeout_s as u64).max(REVERT_TIMEOUT)
+    }
+
+    pub fn compute_window(self, timeout: Duration) -> RevertWindow {
+        let add_error = |error_s: f64| {
+            Duration::try_from_secs_f64((timeout.as_secs_f64() + error_s).max(0.0))
+                .unwrap_or(Duration::MAX)
+        };
+        RevertWindow {
+            earliest: add_error(self.min_error_s),
+            latest: add_error(self.max_error_s),
+        }
+    }
+}
 
 /// Public ratings of a site. Both power limits are magnitudes and may be zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,6 +139,10 @@ pub struct BatteryReading {
     pub capacity: Option<Energy>,
     /// The least time between two writes: the device's minimum or its response time, whichever is longer.
     pub write_interval: Duration,
+    /// The time in which the device takes one setpoint and answers one poll, with its pauses between requests.
+    pub request_cycle: Duration,
+    /// The timeout of the device's revert timer. `None` if it keeps none.
+    pub revert_timeout: Option<Duration>,
 }
 
 /// An idle, half-full battery with exact registers and no limits.
@@ -107,6 +163,8 @@ impl Default for BatteryReading {
             max_discharge: None,
             capacity: None,
             write_interval: Duration::ZERO,
+            request_cycle: Duration::ZERO,
+            revert_timeout: Some(REVERT_TIMEOUT),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! What a site knows about its inverter: the commissioned profile, and why it offers less than its rating.
 
 use crate::Power;
+use crate::battery::TimerTolerance;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -28,6 +29,11 @@ pub struct InverterProfile {
     /// The magnitudes beyond which a larger setpoint yielded no more.
     pub max_charge_w: Option<Power>,
     pub max_discharge_w: Option<Power>,
+    /// `None` if the revert timer was not measured.
+    pub revert_timer: Option<TimerTolerance>,
+    /// The pause that the battery needs between a response and the next request.
+    #[serde(default)]
+    pub request_interval_s: f64,
 }
 
 /// The first peak of an underdamped step response.
@@ -48,11 +54,22 @@ impl InverterProfile {
     /// The longest settling time that commissioning accepts.
     pub const MAX_SETTLING_TIME_S: f64 = 20.0;
 
+    /// Returns the measured tolerance of the revert timer. One that was not measured counts as exact.
+    pub fn get_timer_tolerance(profile: Option<Self>) -> TimerTolerance {
+        (profile.and_then(|profile| profile.revert_timer)).unwrap_or(TimerTolerance::EXACT)
+    }
+
     /// Whether the values are within the ranges that commissioning produces. A stored profile may not be.
     pub fn is_valid(&self) -> bool {
-        let times_s = [self.refresh_s, self.delay_s, self.settling_time_s];
+        let times_s = [
+            self.refresh_s,
+            self.delay_s,
+            self.settling_time_s,
+            self.request_interval_s,
+        ];
         Self::GAIN_RANGE.contains(&self.gain)
             && self.offset_w.is_finite()
+            && self.revert_timer.is_none_or(TimerTolerance::is_valid)
             && (0.0..f64::MAX).contains(&self.noise_w)
             && self.ramp_w_per_s.is_none_or(|rate| rate > 0.0)
             && self

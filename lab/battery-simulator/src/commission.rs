@@ -1,9 +1,10 @@
 //! Runs the production commissioning procedure against a battery model, on virtual time.
 
 use crate::{BatteryModel, BatteryParameters};
-use nexbridge_battery::{ChargeOffset, REVERT_TIMEOUT, TrueCharge};
+use nexbridge_battery::{ChargeOffset, TrueCharge};
 use nexbridge_dispatch::commission::{Check, CommissionOptions, Commissioning};
 use nexbridge_scenario::Scenario;
+use nexbridge_types::battery::TimerTolerance;
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Power, SecretKey};
 use rand::rngs::SmallRng;
@@ -38,6 +39,9 @@ pub fn commission_model(
     seed: u64,
     mut alter_reading: impl FnMut(&mut BatteryReading),
 ) -> Result<InverterProfile, Check> {
+    // The driver uses this timeout until the timer has been measured.
+    let timeout = TimerTolerance::SUNSPEC.select_timeout(Duration::ZERO);
+    *model = model.clone().with_revert_timeout(timeout);
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut draw_latency =
         || Duration::from_micros(rng.random_range(0..=MAX_LATENCY.as_micros() as u64));
@@ -46,7 +50,6 @@ pub fn commission_model(
         nameplate: model.get_nameplate(),
         owner_limits: Default::default(),
         test_power,
-        revert_time: REVERT_TIMEOUT,
     };
     let mut commissioning = Commissioning::new(Instant(0), options);
     loop {

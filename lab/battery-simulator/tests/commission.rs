@@ -2,9 +2,13 @@
 
 use nexbridge_battery_simulator::{BatteryModel, BatteryParameters, Misbehavior, commission_model};
 use nexbridge_dispatch::commission::{Check, CheckKind};
-use nexbridge_scenario::{GeneratorOptions, Inverter, InverterPopulation, Site, generate_scenario};
+use nexbridge_scenario::{
+    GeneratorOptions, Inverter, InverterPopulation, RevertTimer, Site, generate_scenario,
+};
+use nexbridge_types::battery::TimerTolerance;
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, NodeId, Power};
+use std::time::Duration;
 
 const RATING: Power = Power(1_000_000);
 const SITE: Site = Site {
@@ -184,15 +188,71 @@ fn reversed_energy_registers_pass_in_a_test_of_one_direction() {
 }
 
 #[test]
-fn device_whose_power_outlasts_the_revert_timer_fails() {
-    let mut held = Power::ZERO;
-    let outcome = commission_model(&mut create_model(Inverter::IDEAL), None, 1, |reading| {
-        held = held.min(reading.power);
-        if held == Power(-200_000) {
-            reading.power = held;
+fn timer_beyond_the_conformance_tolerance_fails() {
+    // The model's timer expires after 3 s.
+    for (stated_timeout_ms, is_conforming) in
+        [(500, false), (1_500, true), (4_500, true), (5_500, false)]
+    {
+        let outcome = commission_model(&mut create_model(Inverter::IDEAL), None, 1, |reading| {
+            reading.revert_timeout = Some(Duration::from_millis(stated_timeout_ms));
+        });
+        let expected = (!is_conforming).then_some(CheckKind::RevertTimer);
+        assert_eq!(
+            outcome.err().map(|check| check.kind),
+            expected,
+            "{stated_timeout_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn measured_tolerance_holds_the_error_of_the_timer() {
+    let scenario = generate_scenario(&GeneratorOptions {
+        site_count: 400,
+        inverters: InverterPopulation::Mixed,
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    for (revert_timer, min_error_s, max_error_s) in [
+        (RevertTimer::Exact, 0.0, 0.0),
+        (RevertTimer::WholeSeconds, -1.0, 0.0),
+        (RevertTimer::Late { max_delay_s: 1.0 }, 0.0, 1.0),
+        (RevertTimer::Late { max_delay_s: 2.0 }, 0.0, 2.0),
+    ] {
+        let field_inverters = scenario.inverters.iter().copied();
+        for (seed, inverter) in (0..).zip(field_inverters.chain([Inverter::IDEAL; 20])) {
+            let inverter = Inverter {
+                revert_timer,
+                ..inverter
+            };
+            let mut model = BatteryModel::new(BatteryParameters {
+                meter_seed: seed,
+                ..BatteryParameters::from_site(&SITE, inverter)
+            });
+            let test_power = (seed % 2 == 0).then_some(RATING);
+            let outcome = commission_model(&mut model, test_power, seed, |_| {});
+            let context = format!("{inverter:?} gives {outcome:?}");
+            let measured = outcome.expect(&context).revert_timer;
+            assert_eq!(
+                measured.is_none(),
+                inverter.reading_refresh_s > 1.5,
+                "{context}"
+            );
+            let Some(measured) = measured else {
+                continue;
+            };
+            // A register that refreshes in step with the timer's tick can hide its error.
+            if inverter.reading_refresh_s == 1.0 && measured == TimerTolerance::EXACT {
+                continue;
+            }
+            let max_excess_s = f64::from(max_error_s > 0.0) * (0.5 + inverter.reading_refresh_s);
+            assert!(
+                measured.min_error_s == min_error_s
+                    && (0.0..=max_excess_s).contains(&(measured.max_error_s - max_error_s)),
+                "{context}"
+            );
         }
-    });
-    assert_eq!(outcome.unwrap_err().kind, CheckKind::RevertTimer);
+    }
 }
 
 #[test]

@@ -175,6 +175,7 @@ fn reading_equals_the_reading_of_the_model_with_its_ratings() {
         max_charge: Some(RATING),
         max_discharge: Some(RATING),
         capacity: Some(SITE.nameplate.capacity),
+        revert_timeout: Some(Duration::from_secs(3)),
         ..model_reading.unwrap()
     };
     for max_read_count in [None, Some(100), Some(4)] {
@@ -195,6 +196,7 @@ fn reading_equals_the_reading_of_the_model_with_its_ratings() {
             reading,
             BatteryReading {
                 write_interval,
+                request_cycle: reading.request_cycle,
                 meter_id: reading.meter_id,
                 ..expected
             }
@@ -242,7 +244,7 @@ fn slow_device_gets_a_longer_watchdog_and_reports_its_write_latency() {
     });
     let reading = fixture.follow_reversal();
     assert!(reading.write_interval >= Duration::from_millis(600));
-    assert!(fixture.driver.poll_status().unwrap().watchdog >= Some(Duration::from_secs(3)));
+    assert!(fixture.driver.poll_status().unwrap().watchdog >= Some(Duration::from_secs(6)));
 }
 
 #[test]

@@ -172,16 +172,23 @@ fn setpoints_that_supersede_a_long_ramp_are_late_under_a_central_dispatcher_too(
         let mut rules = report.promises.iter().flat_map(|promise| &promise.rules);
         let rule = rules.find(|rule| rule.name == "power_tolerance").unwrap();
         assert_eq!(rule.verdict, Verdict::Fail, "seed {seed}");
+        // That of the rule, for the noise of the meters.
+        let ratings_w = scenario
+            .sites
+            .iter()
+            .map(|site| site.nameplate.max_discharge.0 as f64);
+        let noise_floor_w = 0.0015 * ratings_w.sum::<f64>() / (scenario.sites.len() as f64).sqrt();
         for (index, setpoint) in scenario.setpoints.iter().enumerate() {
             let command_w = setpoint.power.0 as f64;
             let end_s = (scenario.setpoints.get(index + 1))
                 .map_or(scenario.settings.duration_s, |next| next.time_s);
+            let tolerance_w = noise_floor_w.max(0.01 * command_w.abs());
             // The time from the setpoint to its last sample outside the tolerance.
             let measure_settling_s = |rows: &[PowerRow]| {
                 (rows
                     .iter()
                     .filter(|row| (setpoint.time_s..end_s).contains(&row.time_s)))
-                .rfind(|row| (row.total_power_w - command_w).abs() > 0.01 * command_w.abs())
+                .rfind(|row| (row.total_power_w - command_w).abs() > tolerance_w)
                 .map_or(0.0, |row| row.time_s - setpoint.time_s)
             };
             if measure_settling_s(&traces.power) < DEADLINE_S - RAMP_MARGIN_S {

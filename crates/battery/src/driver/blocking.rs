@@ -1,14 +1,16 @@
 //! Runs the driver without a node: for the owner's commands, and while a site exits.
 
+use super::control::read_timeout;
 use super::{BatteryDriver, DeviceStatus, DriverOptions};
 use crate::{Battery, BatteryEvent, ChargeOffset, Identity};
 use mio::{Events, Poll, Token};
+use nexbridge_types::battery::TimerTolerance;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-/// Enough to connect to a device that takes 0.3 s per response.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
+/// Enough to connect to a device that needs 1 s between requests. A silent device fails within 6 s.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The readings of a driver from [`Self::open`] contain the true charge level.
 pub struct BlockingDriver {
@@ -84,6 +86,22 @@ impl BlockingDriver {
                 return Err(io::Error::other(problem.unwrap_or_default()));
             }
         }
+    }
+
+    /// Writes 0 W unless the device's revert timer does that within the time for which the fleet counts on a lost
+    /// site's power. Returns whether it has written.
+    pub fn idle_after_crash(&mut self) -> io::Result<bool> {
+        let max_timeout = TimerTolerance::SUNSPEC.select_timeout(Duration::ZERO);
+        let description = self.driver.battery.address.description.clone();
+        let reverts_soon = !description.resumes_own_control
+            && self.wait_for_reading().is_ok()
+            && (self.driver.battery.get_device())
+                .and_then(|device| read_timeout(&device.map, &description))
+                .is_some_and(|timeout| timeout <= max_timeout);
+        if !reverts_soon {
+            self.idle_battery()?;
+        }
+        Ok(!reverts_soon)
     }
 
     /// Writes 0 W and waits for the acknowledgement. It makes at most one new connection.

@@ -26,6 +26,10 @@ pub(super) struct Control {
     pub watchdog: Watchdog,
     /// The timeout that the driver last wrote, and when it first did.
     written_timer: Option<(u16, Instant)>,
+    /// When the latest setpoint that the device has accepted with its timer was sent.
+    restarted_at: Option<Instant>,
+    /// When the device last accepted the settings among the points of the setpoint.
+    settings_written_at: Option<Instant>,
     heartbeat_count: u16,
     pub setpoint_refusal: SetpointRefusal,
 }
@@ -34,8 +38,10 @@ impl Control {
     pub fn new(description: &DeviceDescription) -> Self {
         Self {
             steps: vec![StepState::default(); description.start.len()],
-            watchdog: Watchdog::new(description.get_watchdog_s()),
+            watchdog: Watchdog::new(description),
             written_timer: None,
+            restarted_at: None,
+            settings_written_at: None,
             heartbeat_count: 0,
             setpoint_refusal: SetpointRefusal::default(),
         }
@@ -120,6 +126,53 @@ impl Control {
         self.written_timer.get_or_insert((timeout_s, now));
     }
 
+    /// Takes a setpoint, sent at `sent_at`, whose every write the device has accepted.
+    pub fn handle_accepted_setpoint(&mut self, now: Instant, sent_at: Instant, has_settings: bool) {
+        self.restarted_at = Some(sent_at);
+        if has_settings {
+            self.settings_written_at = Some(now);
+        }
+    }
+
+    /// Whether the revert timer may have expired, or may never have started.
+    pub fn may_be_timer_stopped(&self, now: Instant) -> bool {
+        (self.restarted_at).is_none_or(|time| now - time >= self.watchdog.get_window().earliest)
+    }
+
+    /// Whether the device may not hold a setting among the points of the setpoint. A reversion can change them.
+    pub fn needs_settings(
+        &self,
+        now: Instant,
+        map: &RegisterMap,
+        description: &DeviceDescription,
+    ) -> bool {
+        let may_have_reverted = self.may_be_timer_stopped(now);
+        let reverted_at = (self.restarted_at.filter(|_| may_have_reverted))
+            .map(|time| time + self.watchdog.get_window().latest);
+        let changed_at = self.settings_written_at.max(reverted_at);
+        description.setpoint.iter().any(|entry| {
+            entry.get_setting().is_some_and(|value| {
+                if map.get_read_time(&entry.point) > changed_at {
+                    map.get_value(&entry.point) != Ok(value)
+                } else {
+                    may_have_reverted || map.get_registers(&entry.point).is_none()
+                }
+            })
+        })
+    }
+
+    /// The write that restarts the revert timer, unless the setpoint's own writes do or the device lacks the point.
+    pub fn build_timer_request(
+        &self,
+        map: &RegisterMap,
+        description: &DeviceDescription,
+    ) -> Option<Request> {
+        let timer = description.find_repeated_timer()?;
+        map.get_unscaled_value(&timer.point)?;
+        let (address, values) = self.encode_assignment(map, timer, 0.0).ok()?;
+        Some(Request::Write { address, values })
+    }
+
     /// Returns one write per run of adjacent points, with the run's last point. The power is limited
     /// to the device's ratings, and is 0 W if the start sequence or the encoding has failed.
     pub fn build_setpoint_requests(
@@ -127,6 +180,7 @@ impl Control {
         map: &RegisterMap,
         description: &DeviceDescription,
         power: Power,
+        has_settings: bool,
     ) -> Vec<(Point, Request)> {
         let mut value = 0.0;
         if self.get_start_refusal().is_none() && compute_setpoint_step(map, description).is_ok() {
@@ -135,7 +189,8 @@ impl Control {
                 compute_setpoint_unit(map, description).map_or(0.0, |unit| power.0 as f64 / unit);
         }
         let mut writes: Vec<(Point, Request)> = Vec::new();
-        for assignment in &description.setpoint {
+        let entries = description.setpoint.iter();
+        for assignment in entries.filter(|entry| has_settings || entry.get_setting().is_none()) {
             let Ok((next_address, next_values)) = self.encode_assignment(map, assignment, value)
             else {
                 return Vec::new();
@@ -180,14 +235,12 @@ impl Control {
         map: &RegisterMap,
         description: &DeviceDescription,
     ) -> Option<Duration> {
-        let seconds = match description.find_timer() {
-            Some(timer) if self.is_timer_read_back(map.get_read_time(timer)) => {
-                map.get_value(timer).ok()?
+        match description.find_timer() {
+            Some(timer) if !self.is_timer_read_back(map.get_read_time(timer)) => {
+                Some(Duration::from_secs(self.watchdog.get_timeout_s().into()))
             }
-            Some(_) => self.watchdog.get_timeout_s().into(),
-            None => description.get_watchdog_s().into(),
-        };
-        (Duration::try_from_secs_f64(seconds).ok()).filter(|timeout| !timeout.is_zero())
+            _ => read_timeout(map, description),
+        }
     }
 
     fn is_timer_read_back(&self, read_at: Option<Instant>) -> bool {
@@ -221,6 +274,15 @@ impl Control {
         }
         Ok((map.find_address(point)?, point.encode_registers(value)))
     }
+}
+
+/// The timeout that the device holds, or that its file states. `None` if it keeps none.
+pub(super) fn read_timeout(map: &RegisterMap, description: &DeviceDescription) -> Option<Duration> {
+    let seconds = match description.find_timer() {
+        Some(timer) => map.get_value(timer).ok()?,
+        None => description.get_watchdog_s().into(),
+    };
+    (Duration::try_from_secs_f64(seconds).ok()).filter(|timeout| !timeout.is_zero())
 }
 
 /// Whether `request` writes the register of the watchdog's timeout.

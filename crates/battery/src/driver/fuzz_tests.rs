@@ -86,7 +86,7 @@ fn discover_models(base_address: u16, headers: &[Response]) -> Vec<Model> {
 fn read_registers(map: &mut RegisterMap, registers: &[u16], max_count: u16) {
     for _ in 0..MAX_POLL_COUNT {
         let mut is_complete = true;
-        for index in Vec::from_iter(map.select_poll_blocks(Instant(0))) {
+        for index in Vec::from_iter(map.select_poll_blocks(Instant(0), true, Default::default())) {
             let (Request::Read { address, count } | Request::ReadInput { address, count }) =
                 map.build_request(index)
             else {
@@ -178,7 +178,7 @@ proptest! {
         let (description, map) = poll_device(&device);
         let point = description.find_power_points().next().unwrap();
         let control = Control::new(description);
-        let writes = control.build_setpoint_requests(&map, description, Power(power_w));
+        let writes = control.build_setpoint_requests(&map, description, Power(power_w), true);
         prop_assert!(!writes.is_empty() || compute_setpoint_step(&map, description).is_err());
         if let Some((_, Request::Write { values, .. })) = writes.last() {
             let value = point.decode_registers(&values[values.len() - 2..]).unwrap();

@@ -4,7 +4,7 @@ use crate::measurement::EnergyCounters;
 use nexbridge_types::{Energy, Instant, Power};
 use std::time::Duration;
 
-/// Nothing is known about the power during a longer gap between two readings.
+/// Nothing is known about the power during a gap between two readings that exceeds this time and two request cycles.
 const MAX_GAP: Duration = Duration::from_secs(5);
 
 /// Integrates power readings with the trapezoidal rule. The counters start at 0 in each process.
@@ -20,13 +20,19 @@ pub(super) struct EnergyIntegrator {
 }
 
 impl EnergyIntegrator {
-    pub fn add_reading(&mut self, now: Instant, power: Power) -> EnergyCounters {
+    pub fn add_reading(
+        &mut self,
+        now: Instant,
+        power: Power,
+        request_cycle: Duration,
+    ) -> EnergyCounters {
         if !self.is_power_stale {
             let withheld_wh = std::mem::take(&mut self.withheld_wh);
             self.add_energy(withheld_wh);
         }
         if let Some((time, previous_power)) = self.previous.replace((now, power)) {
-            let duration = Some(now - time).filter(|duration| *duration <= MAX_GAP);
+            let duration =
+                Some(now - time).filter(|duration| *duration <= MAX_GAP + 2 * request_cycle);
             let half_hours = duration.unwrap_or_default().as_secs_f64() / 7_200.0;
             // Each reading counts for its own direction, or a reversal would count for neither.
             let [first_wh, second_wh] =
@@ -63,8 +69,11 @@ mod tests {
         let mut integrator = EnergyIntegrator::default();
         let readings =
             [(0, 36), (1, 72), (60, -72), (62, -72), (63, 72)].map(|(time_s, power_kw)| {
-                let counters =
-                    integrator.add_reading(Instant(time_s * 1_000_000), Power(power_kw * 1_000));
+                let counters = integrator.add_reading(
+                    Instant(time_s * 1_000_000),
+                    Power(power_kw * 1_000),
+                    Duration::ZERO,
+                );
                 (counters.discharged.0, counters.charged.0)
             });
         assert_eq!(readings, [(0, 0), (15, 0), (15, 0), (15, 40), (25, 50)]);
@@ -75,10 +84,10 @@ mod tests {
         for (is_confirmed, expected_wh) in [(false, 10), (true, 115)] {
             let mut integrator = EnergyIntegrator::default();
             for time_s in 0..=11 {
-                integrator.add_reading(Instant(time_s * 1_000_000), Power(36_001));
+                integrator.add_reading(Instant(time_s * 1_000_000), Power(36_001), Duration::ZERO);
                 integrator.is_power_stale = time_s > 0 && !(is_confirmed && time_s == 11);
             }
-            let counters = integrator.add_reading(Instant(12_000_000), Power::ZERO);
+            let counters = integrator.add_reading(Instant(12_000_000), Power::ZERO, Duration::ZERO);
             assert_eq!(counters.discharged, Energy(expected_wh));
         }
     }

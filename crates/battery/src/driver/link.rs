@@ -3,11 +3,13 @@
 //! A send costs far more CPU time than anything else in the driver, so the requests of a batch share
 //! one segment if the device allows it. See journal/battery-driver.md.
 
+use super::pacing::Pacer;
 use crate::DeviceError;
 use crate::modbus::{FrameBuffer, Header, Request, Response};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use nexbridge_types::Instant;
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -23,6 +25,8 @@ const MAX_START_DURATION: Duration = Duration::from_secs(6);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// After this many busy responses the batch fails, and its owner builds it again from newer values.
 const MAX_BUSY_COUNT: u32 = 6;
+/// The device's own response time is the shortest of this many batches. The others include the host's load.
+const RESPONSE_TIME_COUNT: usize = 4;
 
 /// Whether a device answers requests that were sent before its previous response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +58,7 @@ pub(super) struct Link {
     interest: Option<Interest>,
     header: Header,
     pipelining: Pipelining,
+    pub pacer: Pacer,
     batch: Vec<Transaction>,
     is_pipelined: bool,
     busy_count: u32,
@@ -62,13 +67,20 @@ pub(super) struct Link {
     /// When the requests in flight time out or, without any, when the next one is sent.
     deadline: Instant,
     latency: Option<Duration>,
-    min_latency: Option<Duration>,
+    /// The time for which the batch has waited for its responses, and the means per response of the newest batches.
+    batch_latency: Duration,
+    response_times: VecDeque<Duration>,
     /// The sum of the waits since the latest complete batch. A pause of this process is not in it.
     failure_duration: Duration,
 }
 
 impl Link {
-    pub fn open(address: SocketAddr, unit_id: u8, pipelining: Pipelining) -> io::Result<Self> {
+    pub fn open(
+        address: SocketAddr,
+        unit_id: u8,
+        pipelining: Pipelining,
+        pacer: Pacer,
+    ) -> io::Result<Self> {
         let stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
         // Closing must discard unacknowledged data. Otherwise the kernel keeps retransmitting an
@@ -84,13 +96,15 @@ impl Link {
                 unit_id,
             },
             pipelining,
+            pacer,
             batch: Vec::new(),
             is_pipelined: false,
             busy_count: 0,
             active_at: Instant(0),
             deadline: Instant(0),
             latency: None,
-            min_latency: None,
+            batch_latency: Duration::ZERO,
+            response_times: VecDeque::new(),
             failure_duration: Duration::ZERO,
         })
     }
@@ -104,9 +118,14 @@ impl Link {
         }
     }
 
-    /// The device's shortest response time on this connection.
-    pub fn get_min_latency(&self) -> Duration {
-        self.min_latency.unwrap_or_default()
+    /// The device's response time and the pause after it.
+    pub fn get_request_time(&self) -> Duration {
+        self.response_times
+            .iter()
+            .min()
+            .copied()
+            .unwrap_or_default()
+            + self.pacer.get_pause()
     }
 
     /// `None` between batches.
@@ -121,8 +140,10 @@ impl Link {
             id: None,
             response: None,
         }));
-        self.is_pipelined = self.batch.len() > 1 && self.pipelining != Pipelining::Unsupported;
-        self.busy_count = 0;
+        self.is_pipelined = self.batch.len() > 1
+            && self.pipelining != Pipelining::Unsupported
+            && self.pacer.get_pause().is_zero();
+        (self.busy_count, self.batch_latency) = (0, Duration::ZERO);
         self.deadline = now;
     }
 
@@ -144,6 +165,7 @@ impl Link {
                 transaction.request.encode(self.header, &mut self.output);
             }
             self.active_at = now;
+            self.pacer.handle_request(now);
             self.deadline = now + self.compute_timeout();
         }
         self.flush_output()?;
@@ -165,8 +187,8 @@ impl Link {
         now: Instant,
         is_readable: bool,
     ) -> Result<Option<BatchResult>, DeviceError> {
-        // Responses that waited through a pause of this process are out of date.
-        if self.is_awaiting_response() && now >= self.deadline + MAX_REQUEST_TIMEOUT {
+        // Requests and responses that waited through a pause of this process are out of date.
+        if !self.batch.is_empty() && now >= self.deadline + MAX_REQUEST_TIMEOUT {
             self.abort_batch();
             self.receive_responses(now)?;
             return Ok(Some(BatchResult::Failed));
@@ -176,7 +198,14 @@ impl Link {
             self.receive_responses(now)?;
         }
         if is_overdue(self) {
-            self.failure_duration += self.deadline - self.active_at;
+            if !self.pacer.handle_drop(now) {
+                self.failure_duration += self.deadline - self.active_at;
+            } else if !self.pacer.get_pause().is_zero() {
+                // Only the pause was too short, and the whole batch would take long to repeat.
+                self.batch.iter_mut().for_each(|entry| entry.id = None);
+                (self.is_pipelined, self.deadline) = (false, self.pacer.get_send_time().max(now));
+                return Ok(None);
+            }
             let max_duration = self
                 .latency
                 .map_or(MAX_START_DURATION, |_| MAX_FAILURE_DURATION);
@@ -191,7 +220,7 @@ impl Link {
         Ok(Some(BatchResult::Failed))
     }
 
-    fn abort_batch(&mut self) {
+    pub fn abort_batch(&mut self) {
         self.batch.clear();
         self.is_pipelined = false;
         self.busy_count = 0;
@@ -205,6 +234,8 @@ impl Link {
             self.pipelining = Pipelining::Supported;
         }
         self.failure_duration = Duration::ZERO;
+        (self.response_times).push_front(self.batch_latency / self.batch.len() as u32);
+        self.response_times.truncate(RESPONSE_TIME_COUNT);
         Some(
             self.batch
                 .drain(..)
@@ -213,7 +244,7 @@ impl Link {
         )
     }
 
-    fn is_awaiting_response(&self) -> bool {
+    pub fn is_awaiting_response(&self) -> bool {
         self.batch.iter().any(|entry| entry.id.is_some())
     }
 
@@ -249,11 +280,13 @@ impl Link {
                     unit_id: self.header.unit_id,
                     ..frame.header
                 };
-                // Any other id belongs to a request that has timed out.
                 let id = Some(header.transaction_id);
                 if let Some(index) = self.batch.iter().position(|entry| entry.id == id) {
                     let response = frame.decode_response(header, &self.batch[index].request)?;
                     self.handle_response(now, index, response)?;
+                } else {
+                    // Any other id belongs to a request that has timed out.
+                    self.pacer.handle_late_answer();
                 }
             }
         }
@@ -269,14 +302,15 @@ impl Link {
         let latency = now - std::mem::replace(&mut self.active_at, now);
         if self.batch.iter().filter(|entry| entry.id.is_some()).count() == 1 && !self.is_pipelined {
             self.latency = Some(latency);
-            self.min_latency = Some(self.min_latency.map_or(latency, |min| min.min(latency)));
         }
+        self.batch_latency += latency;
         self.batch[index].id = None;
         let mut delay = Duration::ZERO;
         match response {
             Err(exception) if exception.is_transient() => {
                 // The device may be busy because of the other requests in flight.
                 self.is_pipelined = false;
+                self.pacer.handle_drop(now);
                 self.busy_count += 1;
                 delay = BUSY_RETRY_DELAY * self.busy_count;
                 self.failure_duration += latency + delay;
@@ -284,12 +318,16 @@ impl Link {
                     return Err(DeviceError::Unavailable(exception));
                 }
             }
-            response => self.batch[index].response = Some((response, now)),
+            response => {
+                self.pacer.handle_answer(now);
+                self.batch[index].response = Some((response, now));
+            }
         }
-        if self.is_awaiting_response() {
-            delay = self.compute_timeout();
-        }
-        self.deadline = now + delay;
+        self.deadline = if self.is_awaiting_response() {
+            now + self.compute_timeout()
+        } else {
+            (now + delay).max(self.pacer.get_send_time())
+        };
         Ok(())
     }
 }

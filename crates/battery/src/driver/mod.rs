@@ -8,6 +8,7 @@ mod integrator;
 mod link;
 mod meter_reader;
 mod overflow;
+mod pacing;
 mod range_limit;
 mod refusal;
 mod resolver;
@@ -29,6 +30,7 @@ use crate::{
 use control::compute_setpoint_step;
 use integrator::EnergyIntegrator;
 use mio::{Registry, Token};
+use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use overflow::OverflowCorrector;
 use range_limit::RangeLimit;
@@ -41,8 +43,8 @@ use std::{fmt, io, mem};
 pub const MIN_POLL_INTERVAL: Duration = Duration::from_millis(750);
 /// This long after a poll, a timer starts the next one.
 pub const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1_250);
-/// A poll that takes longer, with all its repetitions, is reported as a missing reading. The time
-/// by which this process runs late does not count.
+/// A poll that takes longer than this and two request cycles, with all its repetitions, is reported as a missing
+/// reading. The time by which this process runs late does not count.
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -67,6 +69,18 @@ pub struct DriverOptions {
     pub meter: Option<DeviceAddress>,
 }
 
+impl DriverOptions {
+    /// Applies the result of commissioning: the tolerance of the revert timer, and the pause between requests.
+    #[must_use]
+    pub fn with_profile(mut self, profile: Option<InverterProfile>) -> Self {
+        let description = &mut self.battery.description;
+        description.timer_tolerance = Some(InverterProfile::get_timer_tolerance(profile));
+        description.measured_request_interval =
+            Duration::from_secs_f64(profile.map_or(0.0, |profile| profile.request_interval_s));
+        self
+    }
+}
+
 /// What the owner may need to know about the device, as of the latest reading.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct DeviceStatus {
@@ -81,6 +95,10 @@ pub struct DeviceStatus {
     pub resumes_own_control: bool,
     /// Whether the energy comes from power readings, because the device has no counters.
     pub is_energy_integrated: bool,
+    /// The pause that the battery gets between a response and the next request.
+    pub request_interval: Duration,
+    /// The time in which the battery takes one setpoint and it and the meter answer one poll.
+    pub request_cycle: Duration,
 }
 
 /// A non-blocking client for one battery and its optional meter. Its owner calls
@@ -168,6 +186,11 @@ impl BatteryDriver {
         std::iter::once(&mut self.battery).chain(&mut self.meter)
     }
 
+    fn get_request_cycle(&self) -> Duration {
+        let meter_cycle = self.meter.as_ref().map(Session::get_request_cycle);
+        (self.battery.get_request_cycle()).max(meter_cycle.unwrap_or_default())
+    }
+
     fn get_poll_time(&self, interval: Duration) -> Instant {
         let usual_time = self.polled_at.map_or(Instant(0), |time| time + interval);
         (self.requested_poll_time)
@@ -208,6 +231,7 @@ impl BatteryDriver {
 
     /// Decodes a complete poll, and updates the status.
     fn decode_reading(&mut self, now: Instant) -> Result<BatteryReading, String> {
+        let request_cycle = self.get_request_cycle();
         let (role, meter) = match &self.meter {
             Some(meter) => ("meter", meter),
             None => ("battery", &self.battery),
@@ -231,8 +255,10 @@ impl BatteryDriver {
             }
         };
         let sample = sample.map_err(|error| describe_error(role, meter, &error))?;
-        let energy =
-            (sample.energy).unwrap_or_else(|| self.integrator.add_reading(now, sample.power));
+        let energy = (sample.energy).unwrap_or_else(|| {
+            self.integrator
+                .add_reading(now, sample.power, request_cycle)
+        });
         let meter_id = identify_meter(meter_map, meter_description);
         let is_power_negated = meter_description.is_power_negated;
         let is_under_local_control = is_under_local_control(map, description);
@@ -247,6 +273,8 @@ impl BatteryDriver {
             watchdog: device.control.get_watchdog(map, description),
             resumes_own_control: description.resumes_own_control,
             is_energy_integrated: sample.energy.is_none(),
+            request_interval: self.battery.get_request_interval(),
+            request_cycle,
         };
         let min_write_interval = description.get_min_write_interval();
         self.write_latency = (self.battery.max_write_latency.take()).or(self.write_latency);
@@ -272,6 +300,8 @@ impl BatteryDriver {
                 .write_latency
                 .unwrap_or(poll_duration)
                 .max(min_write_interval),
+            request_cycle,
+            revert_timeout: self.status.watchdog,
             ..measurement.to_reading(self.offset)
         })
     }
@@ -317,7 +347,7 @@ impl Battery for BatteryDriver {
         }
         if self.report_deadline.is_none() && now >= self.get_poll_time(poll_interval) {
             self.polled_at = Some(now);
-            self.report_deadline = Some(now + POLL_TIMEOUT);
+            self.report_deadline = Some(now + POLL_TIMEOUT + 2 * self.get_request_cycle());
             self.iterate_sessions()
                 .for_each(|session| session.is_polling = true);
         }

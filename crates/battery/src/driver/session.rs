@@ -3,6 +3,7 @@
 use super::DeviceAddress;
 use super::control::{Control, is_timer_write};
 use super::link::{BatchResult, Link, Pipelining};
+use super::pacing::Pacer;
 use super::resolver::Resolver;
 use crate::measurement::{list_constraint_points, list_points};
 use crate::modbus::{Request, Response};
@@ -17,6 +18,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+/// The requests of a usual cycle: the scale factor, the setpoint, the timer, the charge level, a limit and the power.
+const CYCLE_REQUEST_COUNT: u32 = 6;
+/// A poll that follows the reading of the charge level within this time or one request cycle omits it.
+const MIN_LEVEL_INTERVAL: Duration = Duration::from_millis(500);
+/// A setpoint that differs from the written one by more than this share of the larger interrupts a poll.
+const MIN_URGENT_CHANGE_SHARE: f64 = 0.25;
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(2);
 
@@ -25,7 +32,12 @@ enum Purpose {
     Discovery,
     Block(usize),
     StartStep(usize),
-    Setpoint { point: Point, has_timer: bool },
+    Setpoint {
+        point: Point,
+        has_timer: bool,
+    },
+    /// The repetition of the start step that restarts the revert timer.
+    Timer,
     Heartbeat,
 }
 
@@ -41,7 +53,10 @@ struct Setpoint {
 struct Batch {
     purposes: Vec<Purpose>,
     setpoint: Option<Setpoint>,
+    started_at: Instant,
+    has_settings: bool,
     is_poll: bool,
+    has_level: bool,
     is_scale_check: bool,
 }
 
@@ -69,6 +84,8 @@ pub(super) struct Session {
     working_address: Option<SocketAddr>,
     connection: Option<(Link, Stage)>,
     pipelining: Pipelining,
+    /// That of the latest connection, until the next one continues it.
+    pacer: Pacer,
     /// The limits and faults of earlier connections.
     retained: RetainedValues,
     reconnect_at: Instant,
@@ -80,8 +97,14 @@ pub(super) struct Session {
     pub is_polling: bool,
     /// The end of the latest complete poll.
     pub polled_at: Instant,
+    /// The same for a poll with the charge level.
+    level_polled_at: Option<Instant>,
     /// The newest setpoint that the device has not acknowledged and that is not in flight.
     pending_setpoint: Option<Setpoint>,
+    /// The power of the latest setpoint that was sent.
+    sent_power: Power,
+    /// Whether a setpoint has interrupted the poll in progress.
+    is_poll_interrupted: bool,
     /// True between the response with the setpoint's scale factor and the next batch.
     is_scale_fresh: bool,
     next_write_at: Instant,
@@ -99,6 +122,7 @@ impl Session {
     pub fn new(address: DeviceAddress) -> Self {
         Self {
             working_address: None,
+            pacer: Pacer::new(address.description.get_min_request_interval()),
             address,
             resolver: Resolver::default(),
             connection: None,
@@ -110,7 +134,10 @@ impl Session {
             batch: Batch::default(),
             is_polling: false,
             polled_at: Instant(0),
+            level_polled_at: None,
             pending_setpoint: None,
+            sent_power: Power::ZERO,
+            is_poll_interrupted: false,
             is_scale_fresh: false,
             next_write_at: Instant(0),
             next_heartbeat_at: None,
@@ -126,6 +153,20 @@ impl Session {
             Some((_, Stage::Running(device))) if device.is_ready => Some(device),
             _ => None,
         }
+    }
+
+    /// The pause between a response and the next request.
+    pub fn get_request_interval(&self) -> Duration {
+        (self.connection.as_ref())
+            .map_or(self.pacer, |(link, _)| link.pacer)
+            .get_pause()
+    }
+
+    /// The time in which the device takes one setpoint and answers one poll.
+    pub fn get_request_cycle(&self) -> Duration {
+        let request_time = (self.connection.as_ref())
+            .map_or(self.pacer.get_pause(), |(link, _)| link.get_request_time());
+        CYCLE_REQUEST_COUNT * request_time
     }
 
     /// The setpoint waits, across connections too, until it is written or replaced.
@@ -156,7 +197,18 @@ impl Session {
         let Some((link, _)) = &self.connection else {
             return Some(self.reconnect_at);
         };
-        (link.get_deadline()).or(self.pending_setpoint.map(|_| self.next_write_at))
+        let due_at = if self.is_polling || self.get_device().is_none() {
+            Some(Instant(0))
+        } else {
+            self.pending_setpoint.map(|_| self.next_write_at)
+        };
+        (link.get_deadline()).or(due_at.map(|time| time.max(link.pacer.get_send_time())))
+    }
+
+    /// Whether a segment may be on its way, or a connection is yet to be made.
+    #[cfg(test)]
+    pub fn is_awaiting_device(&self) -> bool {
+        (self.connection.as_ref()).is_none_or(|(link, _)| link.is_awaiting_response())
     }
 
     pub fn receive_responses(&mut self, now: Instant, is_readable: bool) {
@@ -196,7 +248,12 @@ impl Session {
             if let Some(address) = self.resolver.choose_address(preferred, current) {
                 self.address.address = address;
             }
-            let link = Link::open(self.address.address, self.address.unit_id, self.pipelining)?;
+            let link = Link::open(
+                self.address.address,
+                self.address.unit_id,
+                self.pipelining,
+                self.pacer,
+            )?;
             let points = list_points(&self.address.description);
             let stage = if points.iter().any(|(point, _)| point.model.is_some()) {
                 Stage::Discovering(Discovery::default())
@@ -205,7 +262,13 @@ impl Session {
             };
             self.connection = Some((link, stage));
         }
-        let requests = if self.batch.purposes.is_empty() {
+        // A batch is built only when the device can take it, so that it has the newest setpoint.
+        let is_ready =
+            (self.connection.as_ref()).is_some_and(|(link, _)| now >= link.pacer.get_send_time());
+        if is_ready {
+            self.interrupt_poll(now);
+        }
+        let requests = if is_ready && self.batch.purposes.is_empty() {
             self.build_batch(now)
         } else {
             Vec::new()
@@ -215,14 +278,39 @@ impl Session {
         };
         if !requests.is_empty() {
             let (purposes, requests): (_, Vec<_>) = requests.into_iter().unzip();
-            self.batch.purposes = purposes;
+            (self.batch.purposes, self.batch.started_at) = (purposes, now);
             link.start_batch(now, requests.into_iter());
         }
         link.send_requests(now, registration)
     }
 
-    /// A setpoint comes first: its scale factor, any start step, and then the write, which a poll follows.
+    /// Ends a poll between two of its requests for a large change of the setpoint. Except for 0 W it does so once per
+    /// poll, so that polls still end within two request cycles.
+    fn interrupt_poll(&mut self, now: Instant) {
+        let (Some(setpoint), Some((link, Stage::Running(device)))) =
+            (self.pending_setpoint, &mut self.connection)
+        else {
+            return;
+        };
+        let [sent_w, next_w] = [self.sent_power, setpoint.power].map(|power| power.0 as f64);
+        let is_urgent = (next_w - sent_w).abs()
+            > MIN_URGENT_CHANGE_SHARE * sent_w.abs().max(next_w.abs())
+            && (!self.is_poll_interrupted || setpoint.power == Power::ZERO);
+        if is_urgent
+            && self.batch.is_poll
+            && device.is_ready
+            && now >= self.next_write_at
+            && !link.is_awaiting_response()
+        {
+            link.abort_batch();
+            self.abort_batch();
+            self.is_poll_interrupted = true;
+        }
+    }
+
+    /// A setpoint comes first: its scale factor, any start step, and then the write, which the timer and a poll follow.
     fn build_batch(&mut self, now: Instant) -> Vec<(Purpose, Request)> {
+        let request_cycle = self.get_request_cycle();
         let description = &self.address.description;
         let device = match &mut self.connection {
             None => return Vec::new(),
@@ -249,8 +337,17 @@ impl Session {
             if let Some((index, request)) = control.poll_start_step(now, map, description) {
                 return vec![(Purpose::StartStep(index), request)];
             }
-            let writes = control.build_setpoint_requests(map, description, setpoint.power);
-            self.pending_setpoint = None;
+            let has_settings = control.needs_settings(now, map, description);
+            let writes =
+                control.build_setpoint_requests(map, description, setpoint.power, has_settings);
+            let timer =
+                (control.build_timer_request(map, description)).filter(|_| !writes.is_empty());
+            // Otherwise a crash between the two writes would leave power without a timer.
+            if setpoint.power != Power::ZERO && control.may_be_timer_stopped(now) {
+                requests.extend(timer.clone().map(|request| (Purpose::Timer, request)));
+            }
+            self.batch.has_settings = has_settings;
+            (self.pending_setpoint, self.sent_power) = (None, setpoint.power);
             self.may_be_active |= setpoint.power != Power::ZERO;
             self.batch.setpoint = (!writes.is_empty()).then_some(setpoint);
             self.next_write_at = now + description.get_min_write_interval();
@@ -258,19 +355,23 @@ impl Session {
                 let has_timer = is_timer_write(map, description, &request);
                 requests.push((Purpose::Setpoint { point, has_timer }, request));
             }
+            requests.extend(timer.map(|request| (Purpose::Timer, request)));
         }
-        if self.is_polling || !device.is_ready {
-            self.batch.is_poll = true;
-            requests.extend(map.select_poll_blocks(now).map(build_read));
-        }
+        self.batch.is_poll = self.is_polling || !device.is_ready;
         // The heartbeat needs no timer, because it shares the segment of a write or a poll.
-        if !requests.is_empty()
+        if (self.batch.is_poll || !requests.is_empty())
             && let Some(due_at) = self.next_heartbeat_at.filter(|time| now >= *time)
             && let Some(request) = control.build_heartbeat_request(map, description)
         {
             self.next_heartbeat_at =
                 Some((due_at + HEARTBEAT_PERIOD).max(now + HEARTBEAT_PERIOD / 2));
             requests.push((Purpose::Heartbeat, request));
+        }
+        if self.batch.is_poll {
+            self.batch.has_level = (self.level_polled_at)
+                .is_none_or(|time| now - time >= MIN_LEVEL_INTERVAL.max(request_cycle));
+            let indexes = map.select_poll_blocks(now, self.batch.has_level, request_cycle);
+            requests.extend(indexes.map(build_read));
         }
         requests
     }
@@ -280,9 +381,10 @@ impl Session {
         now: Instant,
         responses: Vec<(Response, Instant)>,
     ) -> Result<(), DeviceError> {
+        let request_cycle = self.get_request_cycle();
         let description = &self.address.description;
         let mut batch = mem::take(&mut self.batch);
-        let (link, stage) = self.connection.as_mut().expect("a link has responded");
+        let (_, stage) = self.connection.as_mut().expect("a link has responded");
         let device = match stage {
             Stage::Running(device) => device,
             Stage::Discovering(discovery) => {
@@ -297,6 +399,7 @@ impl Session {
             }
         };
         let (mut is_complete, mut refusal, mut written_at) = (true, None, now);
+        let mut is_timer_refused = false;
         for (purpose, (response, time)) in batch.purposes.into_iter().zip(responses) {
             match purpose {
                 Purpose::Block(index) => {
@@ -314,15 +417,24 @@ impl Session {
                     let build_error = |exception| DeviceError::RefusedWrite(point, exception);
                     refusal = refusal.or(response.err().map(build_error));
                 }
+                // The start step handles a refused timeout.
+                Purpose::Timer => is_timer_refused = response.is_err(),
                 Purpose::Discovery | Purpose::Heartbeat => {}
             }
         }
-        device.control.watchdog.set_latency(link.get_min_latency());
+        device.control.watchdog.set_request_cycle(request_cycle);
         if let Some(setpoint) = batch.setpoint {
             let latency = written_at - setpoint.requested_at;
             self.max_write_latency = self.max_write_latency.max(Some(latency));
             self.write_result = Some(refusal.clone().map_or(Ok(()), Err));
             self.may_be_active &= refusal.is_some() || setpoint.power != Power::ZERO;
+            if refusal.is_none() && !is_timer_refused {
+                (device.control).handle_accepted_setpoint(
+                    now,
+                    batch.started_at,
+                    batch.has_settings,
+                );
+            }
             (device.control.watchdog).handle_write(written_at, latency, refusal.is_some());
             (device.control.setpoint_refusal).handle_response(now, setpoint.power, refusal);
         }
@@ -339,6 +451,10 @@ impl Session {
         if batch.is_poll && is_complete && device.confirm_scales(description) {
             device.is_ready = true;
             (self.is_polling, self.polled_at) = (false, now);
+            self.is_poll_interrupted = false;
+            if batch.has_level {
+                self.level_polled_at = Some(now);
+            }
             self.failure = None;
             self.working_address = Some(self.address.address);
             self.reconnect_delay = MIN_RECONNECT_DELAY;
@@ -355,7 +471,7 @@ impl Session {
     fn close_connection(&mut self, now: Instant, error: DeviceError) {
         self.abort_batch();
         if let Some((link, stage)) = self.connection.take() {
-            self.pipelining = link.get_pipelining();
+            (self.pipelining, self.pacer) = (link.get_pipelining(), link.pacer);
             if let Stage::Running(device) = stage {
                 self.retained = device.map.retained;
             }

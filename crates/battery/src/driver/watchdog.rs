@@ -1,25 +1,27 @@
 //! Selects the timeout that the driver writes to a device's revert timer.
 
+use crate::DeviceDescription;
 use crate::description::MAX_WATCHDOG_S;
 use nexbridge_types::Instant;
+use nexbridge_types::battery::{MAX_RENEWAL_INTERVAL, RevertWindow, TimerTolerance};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A write and a poll take five responses, and the watchdog must also outlast a lost one.
-const LATENCY_COUNT: u32 = 9;
-/// The timeout is this multiple of the time between two writes, of which the driver keeps this many.
+/// The timer outlasts this many request cycles, so that one write may be lost.
+const CYCLE_COUNT: u32 = 2;
+/// It also outlasts this multiple of the time between two writes, of which the driver keeps this many.
 const WRITE_PERIOD_FACTOR: f64 = 1.5;
 const WRITE_PERIOD_COUNT: usize = 16;
-/// A site renews its setpoint within this time. A longer pause is not caused by the device.
-const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A refused timeout is tried again after a delay that doubles between these bounds.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 
 pub(super) struct Watchdog {
     configured_s: u16,
-    /// The least timeouts for the device's response time and for the time between its writes.
-    latency_bound_s: u16,
+    tolerance: TimerTolerance,
+    min_write_interval: Duration,
+    /// The least timeouts for the device's request cycle and for the time between its writes.
+    cycle_bound_s: u16,
     period_bound_s: u16,
     /// Twice the longest refused timeout, and when that bound expires. No register states a device's minimum.
     refusal_bound: Option<(u16, Instant)>,
@@ -29,28 +31,41 @@ pub(super) struct Watchdog {
 }
 
 impl Watchdog {
-    pub fn new(configured_s: u16) -> Self {
-        Self {
-            configured_s,
-            latency_bound_s: 0,
+    pub fn new(description: &DeviceDescription) -> Self {
+        let mut watchdog = Self {
+            configured_s: description.get_watchdog_s(),
+            tolerance: description.get_timer_tolerance(),
+            min_write_interval: description.get_min_write_interval(),
+            cycle_bound_s: 0,
             period_bound_s: 0,
             refusal_bound: None,
             retry_delay: MIN_RETRY_DELAY,
             written_at: None,
             write_periods: VecDeque::new(),
-        }
+        };
+        watchdog.set_request_cycle(Duration::ZERO);
+        watchdog
     }
 
     pub fn get_timeout_s(&self) -> u16 {
         (self.refusal_bound.map_or(0, |(bound_s, _)| bound_s))
-            .max(self.latency_bound_s)
+            .max(self.cycle_bound_s)
             .max(self.period_bound_s)
             .clamp(self.configured_s, MAX_WATCHDOG_S)
     }
 
-    /// Takes the device's shortest response time.
-    pub fn set_latency(&mut self, latency: Duration) {
-        self.latency_bound_s = (LATENCY_COUNT * latency).as_secs_f64().ceil() as u16;
+    pub fn get_window(&self) -> RevertWindow {
+        (self.tolerance).compute_window(Duration::from_secs(self.get_timeout_s().into()))
+    }
+
+    fn select_timeout_s(&self, write_gap: Duration) -> u16 {
+        let timeout_s = self.tolerance.select_timeout(write_gap).as_secs();
+        timeout_s.min(MAX_WATCHDOG_S.into()) as u16
+    }
+
+    pub fn set_request_cycle(&mut self, cycle: Duration) {
+        self.cycle_bound_s =
+            self.select_timeout_s(CYCLE_COUNT * cycle.max(self.min_write_interval));
     }
 
     /// Takes a refusal of the current timeout. Returns whether a longer one remains to be tried.
@@ -66,12 +81,13 @@ impl Watchdog {
     /// Takes the response to a setpoint that has waited for `latency`.
     pub fn handle_write(&mut self, now: Instant, latency: Duration, is_refused: bool) {
         if let Some(previous) = self.written_at.replace(now) {
+            // A longer pause is not caused by the device.
             (self.write_periods).push_front((now - previous).min(latency + MAX_RENEWAL_INTERVAL));
             self.write_periods.truncate(WRITE_PERIOD_COUNT);
         }
         let mut bounds_s = Vec::from_iter(
             (self.write_periods.iter())
-                .map(|period| (WRITE_PERIOD_FACTOR * period.as_secs_f64()).ceil() as u16),
+                .map(|period| self.select_timeout_s(period.mul_f64(WRITE_PERIOD_FACTOR))),
         );
         bounds_s.sort_unstable();
         // One long period does not raise the timeout, but keeps it from falling.

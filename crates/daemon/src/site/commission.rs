@@ -2,12 +2,12 @@
 
 use super::device::{DeviceArguments, SiteArguments};
 use anyhow::{Context, Result, ensure};
-use nexbridge_battery::{BatteryEvent, BlockingDriver, REVERT_TIMEOUT, Ratings};
+use nexbridge_battery::{BatteryEvent, BlockingDriver, Ratings};
 use nexbridge_dispatch::commission::{CommissionOptions, Commissioning};
 use nexbridge_node::{list_termination_signals, lock_data_directory, read_clock};
 use nexbridge_site::battery_report::{compare_capacity, describe_power_range};
 use nexbridge_site::profile::{get_profile_path, store_profile};
-use nexbridge_site::{idle_battery_on_panic, read_owner_limits};
+use nexbridge_site::{call_driver_on_panic, read_owner_limits};
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Nameplate, Power};
 use std::io::Write;
@@ -62,7 +62,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let _lock = data_directory.map(lock_data_directory).transpose()?;
 
     let owner_limits = read_owner_limits(site.key.as_deref(), data_directory)?;
-    idle_battery_on_panic(arguments.device.build_options()?);
+    call_driver_on_panic(
+        arguments.device.build_options()?,
+        BlockingDriver::idle_battery,
+    );
     let mut driver = arguments.device.open_driver()?;
     if let Some(nameplate) = enrolled {
         driver.set_nameplate(nameplate);
@@ -83,7 +86,6 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         nameplate: enrolled.map_or_else(|| build_nameplate(status.ratings), Ok)?,
         owner_limits,
         test_power: arguments.test_power_kw,
-        revert_time: status.watchdog.unwrap_or(REVERT_TIMEOUT),
     };
     let outcome = run_procedure(&mut driver, options);
     let stop_result = driver.idle_battery();
@@ -147,9 +149,6 @@ fn run_procedure(
         if let Some(problem) = problem {
             writeln!(output, "{problem}")?;
         }
-        if let Some(watchdog) = driver.get_status().watchdog {
-            commissioning.set_revert_time(watchdog);
-        }
         let now = read_clock();
         commissioning.handle_reading(now, reading);
         power = commissioning.poll_write(now);
@@ -157,7 +156,20 @@ fn run_procedure(
             writeln!(output, "{check}")?;
         }
         if let Some(outcome) = commissioning.get_outcome() {
-            return Ok(outcome.ok());
+            let Ok(profile) = outcome else {
+                return Ok(None);
+            };
+            let request_interval_s = driver.get_status().request_interval.as_secs_f64();
+            if request_interval_s > 0.0 {
+                writeln!(
+                    output,
+                    "the battery needs up to {request_interval_s} s between requests"
+                )?;
+            }
+            return Ok(Some(InverterProfile {
+                request_interval_s,
+                ..profile
+            }));
         }
     }
 }

@@ -118,6 +118,8 @@ pub(super) fn build_profile(
             .filter(|_| first_order_lag_s.is_none() && ramp_fit.is_none()),
         max_charge_w: max_charge_w.filter(|limit| (limit.0 as f64) < rating_w),
         max_discharge_w: max_discharge_w.filter(|limit| (limit.0 as f64) < rating_w),
+        revert_timer: None,
+        request_interval_s: 0.0,
     })
 }
 

@@ -10,26 +10,29 @@ mod check;
 mod energy;
 mod plan;
 mod step;
+mod timer;
 
 pub use check::{Check, CheckKind};
 
 use crate::OwnerLimits;
 use energy::EnergyCheck;
+use nexbridge_types::battery::MAX_RENEWAL_INTERVAL;
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use std::collections::VecDeque;
 use std::time::Duration;
 use step::{MAX_REFRESH_S, POLL_INTERVAL_S, Register, Sample, Step, estimate_noise};
+use timer::{Progress, TimerTest, get_timeout};
 
-const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A metered power above this multiple of the largest setpoint so far ends the test at once.
 const ABORT_FACTOR: f64 = 3.0;
-const MAX_STEP_COUNT: usize = 16;
 const MAX_STEP_DURATION_S: f64 = 300.0;
 /// The test power is held at most this long for the sake of coarse energy registers.
 const MAX_ENERGY_HOLD_S: f64 = 60.0;
 /// The charge level confirms the sign at a step that delivers more than this share of its setpoint.
 const MIN_SIGN_TEST_SHARE: f64 = 0.25;
+/// The power of the timer's test is this multiple of the offset, and of the least difference that is no noise.
+const MIN_HELD_THRESHOLD_COUNT: f64 = 4.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct CommissionOptions {
@@ -38,16 +41,13 @@ pub struct CommissionOptions {
     /// The largest magnitude to write. The default is 20% of the larger rating. A test up to the rating
     /// also finds limits that the device does not report.
     pub test_power: Option<Power>,
-    /// The time after the last write at which the device must return to 0 W by itself.
-    pub revert_time: Duration,
 }
 
 enum Phase {
     /// Until the first reading.
     Starting,
     Stepping(Step),
-    /// Nothing is written, so that the last step's power must revert.
-    Reverting(InverterProfile),
+    Reverting(InverterProfile, TimerTest),
     /// The energy registers catch up at 0 W.
     Ending(InverterProfile),
     Finished(Result<InverterProfile, Check>),
@@ -68,7 +68,6 @@ pub struct Commissioning {
     setpoint: Power,
     largest_setpoint_w: f64,
     write_at: Option<Instant>,
-    written_at: Instant,
     checks: VecDeque<Check>,
 }
 
@@ -93,7 +92,6 @@ impl Commissioning {
             setpoint: Power::ZERO,
             largest_setpoint_w: 0.0,
             write_at: None,
-            written_at: now,
             checks: VecDeque::new(),
         }
     }
@@ -108,16 +106,12 @@ impl Commissioning {
         if due_at == self.phase_started_at {
             self.phase_started_at = now;
         }
-        if matches!(self.phase, Phase::Stepping(_) | Phase::Ending(_)) {
-            self.write_at = Some(now + MAX_RENEWAL_INTERVAL.min(self.options.revert_time / 3));
+        if !matches!(self.phase, Phase::Finished(_)) {
+            // A slow device has time for more polls between fewer writes.
+            let interval = MAX_RENEWAL_INTERVAL.max(self.reading.request_cycle);
+            self.write_at = Some(now + interval.min(get_timeout(&self.reading) / 3));
         }
-        self.written_at = now;
         Some(self.setpoint)
-    }
-
-    /// Takes the device's current timeout, which the driver raises if the writes are slow.
-    pub fn set_revert_time(&mut self, revert_time: Duration) {
-        self.options.revert_time = revert_time;
     }
 
     /// Returns the checks in the order of their completion, including a failed one.
@@ -160,7 +154,8 @@ impl Commissioning {
 
     fn advance_phase(&mut self, now: Instant, reading: BatteryReading) -> Result<(), Check> {
         let previous = std::mem::replace(&mut self.reading, reading);
-        let poll_interval_s = (now - std::mem::replace(&mut self.read_at, now)).as_secs_f64();
+        let previous_at = std::mem::replace(&mut self.read_at, now);
+        let poll_interval_s = (now - previous_at).as_secs_f64();
         let time_s = (now - self.phase_started_at).as_secs_f64();
         self.energy
             .add_interval(&previous, &reading, poll_interval_s);
@@ -188,9 +183,9 @@ impl Commissioning {
                 self.check_charge_limits()?;
                 self.advance_step(now, time_s)?;
             }
-            Phase::Reverting(profile) => {
+            Phase::Reverting(..) => {
                 self.check_charge_limits()?;
-                self.advance_revert(now, profile)?;
+                self.advance_timer_test(now, (previous_at, &previous))?;
             }
             Phase::Ending(profile) if time_s > self.compute_stop_time_s(&profile) => {
                 let check = self.energy.compare_registers(&reading, profile.refresh_s)?;
@@ -265,19 +260,8 @@ impl Commissioning {
         match self.planned_setpoints.pop_front() {
             Some(next_w) => self.start_step(now, next_w),
             None => {
-                // The revert test needs a power to fall from, and this direction may be blocked.
-                let strongest = (self.finished_steps.iter())
-                    .map(|step| (step.compute_settled_power().abs(), step.setpoint_w))
-                    .max_by(|left, right| left.0.total_cmp(&right.0));
-                match strongest.filter(|(power_w, _)| settled_w.abs() < power_w / 4.0) {
-                    Some((_, strongest_w)) if self.finished_steps.len() < MAX_STEP_COUNT => {
-                        self.start_step(now, strongest_w)
-                    }
-                    _ => {
-                        let profile = self.check_profile()?;
-                        self.start_phase(now, Phase::Reverting(profile), setpoint_w);
-                    }
-                }
+                let profile = self.check_profile()?;
+                self.start_timer_test(now, profile);
             }
         }
         Ok(())
@@ -289,26 +273,49 @@ impl Commissioning {
             + (profile.ramp_w_per_s).map_or(0.0, |rate| self.largest_setpoint_w / rate)
     }
 
-    fn advance_revert(&mut self, now: Instant, profile: InverterProfile) -> Result<(), Check> {
-        let held_w = self
-            .finished_steps
-            .last()
-            .map_or(0.0, Step::compute_settled_power);
-        let (elapsed_s, revert_s) = (
-            (now - self.written_at).as_secs_f64(),
-            self.options.revert_time.as_secs_f64(),
-        );
-        let is_stopped = (self.reading.power.0 as f64).abs() < held_w.abs() / 2.0;
-        // A device that counts whole seconds may revert up to 1 s early or late.
-        if is_stopped || elapsed_s > revert_s + 1.0 + self.compute_stop_time_s(&profile) {
-            let detail = format!(
-                "metered {} W at {elapsed_s:.1} s after the last write of {} W, with a timeout of {revert_s} s",
-                self.reading.power.0, self.setpoint.0
-            );
-            let is_passed = is_stopped && elapsed_s >= revert_s / 2.0;
-            self.checks
-                .push_back(CheckKind::RevertTimer.evaluate(is_passed, detail)?);
-            self.start_phase(now, Phase::Ending(profile), 0.0);
+    /// The test needs the smallest power that is clear of the noise, since a ramp limit blurs the end of a large one.
+    fn start_timer_test(&mut self, now: Instant, profile: InverterProfile) {
+        let min_power_w =
+            MIN_HELD_THRESHOLD_COUNT * self.register.get_threshold_w().max(profile.offset_w.abs());
+        let get_magnitude = |step: &&Step| step.compute_settled_power().abs() as i64;
+        let steps = self.finished_steps.iter();
+        let step = (steps
+            .clone()
+            .find(|step| get_magnitude(step) as f64 >= min_power_w))
+        .or_else(|| steps.max_by_key(get_magnitude))
+        .expect("the profile comes from steps");
+        let test = TimerTest::new(&profile, step.compute_settled_power(), &self.reading);
+        self.start_phase(now, Phase::Reverting(profile, test), step.setpoint_w);
+    }
+
+    fn advance_timer_test(
+        &mut self,
+        now: Instant,
+        previous: (Instant, &BatteryReading),
+    ) -> Result<(), Check> {
+        let Phase::Reverting(profile, test) = &mut self.phase else {
+            unreachable!("the caller has matched the phase");
+        };
+        if !test.is_rising() {
+            self.phase_started_at = now;
+        } else if (now - self.phase_started_at).as_secs_f64() > MAX_STEP_DURATION_S {
+            return Err(CheckKind::RevertTimer.build_failure(format!(
+                "commanded {} W for the test, metered {} W",
+                self.setpoint.0, self.reading.power.0
+            )));
+        }
+        match test.handle_reading(now, &self.reading, previous)? {
+            Progress::Renew => self.write_at = self.write_at.or(Some(now)),
+            Progress::WriteLast => self.write_at = Some(now),
+            Progress::Wait => self.write_at = None,
+            Progress::Finished(check, revert_timer) => {
+                let profile = InverterProfile {
+                    revert_timer,
+                    ..*profile
+                };
+                self.checks.push_back(check);
+                self.start_phase(now, Phase::Ending(profile), 0.0);
+            }
         }
         Ok(())
     }

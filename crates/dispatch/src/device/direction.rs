@@ -8,7 +8,7 @@ use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate};
 use std::ops::RangeInclusive;
 
-use super::{MAX_STANDBY_SHARE, READING_TIMEOUT};
+use super::{MAX_STANDBY_SHARE, compute_reading_timeout};
 use crate::charge_filter::{MAX_LEVEL_DELAY, MAX_STEP_PERCENT};
 
 /// Losses cannot reverse a power above this share of the rating.
@@ -76,7 +76,7 @@ impl DirectionMonitor {
         });
         run.read_at = now;
         let rise_percent = percent - run.start_percent;
-        if now - run.started_at <= MAX_LEVEL_DELAY + READING_TIMEOUT
+        if now - run.started_at <= MAX_LEVEL_DELAY + compute_reading_timeout(reading)
             || rise_percent <= -MIN_WINDOW_PERCENT
         {
             (run.start_percent, run.rise_count) = (percent, 0);
@@ -103,8 +103,8 @@ impl DirectionMonitor {
             read_at: now,
         };
         let is_usable = power.abs() > MIN_POWER_SHARE * nameplate.get_rating().0 as f64;
-        let is_continuous =
-            (self.window).is_some_and(|window| now - window.read_at <= READING_TIMEOUT);
+        let is_continuous = (self.window)
+            .is_some_and(|window| now - window.read_at <= compute_reading_timeout(reading));
         if !is_continuous {
             self.moved_at = [now; 2];
         } else if is_usable {
@@ -136,7 +136,9 @@ impl DirectionMonitor {
         }
         self.window = Some(new_window);
         // The reversal and the change of the level may each have happened anywhere between two polls.
-        if now - self.moved_at[usize::from(power < 0.0)] <= MAX_LEVEL_DELAY + 2 * READING_TIMEOUT {
+        if now - self.moved_at[usize::from(power < 0.0)]
+            <= MAX_LEVEL_DELAY + 2 * compute_reading_timeout(reading)
+        {
             return false;
         }
         self.is_sign_confirmed |= self.agreeing_window_count >= MIN_WINDOW_COUNT;

@@ -18,11 +18,12 @@ pub(crate) use uncontrolled::MAX_STANDBY_SHARE;
 use crate::charge_filter::ChargeFilter;
 use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange, get_rating};
 use crate::meter::MeterAligner;
-use crate::timing::MAX_WRITE_INTERVAL;
 use direction::DirectionMonitor;
 use estimator::Estimator;
 use freeze::{FreezeDetector, PowerValidity};
-use nexbridge_types::battery::{LearnedLimits, REVERT_TIMEOUT};
+use nexbridge_types::battery::{
+    LearnedLimits, MAX_RENEWAL_INTERVAL, REVERT_TIMEOUT, RevertWindow, TimerTolerance,
+};
 use nexbridge_types::inverter::{Cause, InverterProfile};
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use overdrive::{Overdrive, Step};
@@ -32,13 +33,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use uncontrolled::UncontrolledPower;
 
-/// A site whose newest reading is older than this leaves service. One poll may fail.
+/// A site whose newest reading is older than this and two request cycles leaves service. One poll may fail.
 pub const READING_TIMEOUT: Duration = Duration::from_millis(2400);
 /// So does one whose poll fails again this long after a failure. The battery has fallen silent before the first
 /// failure, so its inverter is then about to revert.
 const SILENCE_CONFIRMATION_TIME: Duration = REVERT_TIMEOUT.checked_div(2).unwrap();
-/// After a longer time between two writes, the inverter may have reverted to 0 W.
-const MAX_WRITE_GAP: Duration = REVERT_TIMEOUT.saturating_sub(Duration::from_millis(100));
+/// A write that is this close to the earliest expiry of the revert timer may reach the device after it.
+const REVERT_MARGIN: Duration = Duration::from_millis(100);
 /// A write never exceeds what the battery can sustain for this time and the inverter's time to stop,
 /// however old the offer is.
 const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
@@ -46,6 +47,11 @@ const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
 const MIN_OVERDRIVE_STEP_SHARE: f64 = 0.005;
 /// The device's own write interval is the shortest of this many. The others include the host's load.
 const WRITE_INTERVAL_COUNT: usize = 8;
+
+/// Returns the time for which `reading` counts as current.
+fn compute_reading_timeout(reading: &BatteryReading) -> Duration {
+    READING_TIMEOUT + 2 * reading.request_cycle
+}
 
 /// The latest write.
 #[derive(Clone, Copy, Default)]
@@ -225,8 +231,8 @@ impl Device {
                 .saturating_sub(2 * self.get_write_interval())
         });
         let is_continuous = self.get_level_percent(now).is_some()
-            && now - self.written.time <= MAX_WRITE_GAP
-            && MAX_WRITE_INTERVAL + lateness <= MAX_WRITE_GAP;
+            && now - self.written.time <= self.get_max_write_gap()
+            && MAX_RENEWAL_INTERVAL + lateness <= self.get_max_write_gap();
         // The power of a drained battery says nothing about its response to a setpoint.
         let is_observed = is_continuous && (!self.is_drained || self.is_stuck());
         match reading.filter(|reading| reading.is_operating && is_observed) {
@@ -342,7 +348,7 @@ impl Device {
         if !is_review_due && !is_renewal_due {
             return None;
         }
-        if now - previous.time > MAX_WRITE_GAP {
+        if now - previous.time > self.get_max_write_gap() {
             self.interrupt_estimator(
                 now,
                 self.reading
@@ -493,7 +499,7 @@ impl Device {
 
     pub(crate) fn get_fresh_reading(&self, now: Instant) -> Option<BatteryReading> {
         let (time, reading) = self.reading?;
-        (now - time <= READING_TIMEOUT && !self.is_silent).then_some(reading)
+        (now - time <= compute_reading_timeout(&reading) && !self.is_silent).then_some(reading)
     }
 
     /// Returns the share of the enrolled capacity that the device reports, which is at most 1.
@@ -548,6 +554,29 @@ impl Device {
     /// Returns the inverter's ramp limit in W/s, which is infinite unless commissioning found one.
     pub(crate) fn get_ramp_rate(&self) -> f64 {
         (self.profile.and_then(|profile| profile.ramp_w_per_s)).unwrap_or(f64::INFINITY)
+    }
+
+    /// Returns when the inverter starts to return to 0 W after a write that no other one follows. `None` before the
+    /// first reading, and if the device keeps no timeout. A timer that was not measured is taken to be exact.
+    pub fn get_revert_window(&self) -> Option<RevertWindow> {
+        let timeout = self.reading?.1.revert_timeout?;
+        let tolerance = self.profile.and_then(|profile| profile.revert_timer);
+        Some(
+            tolerance
+                .unwrap_or(TimerTolerance::EXACT)
+                .compute_window(timeout),
+        )
+    }
+
+    /// After a longer time between two writes, the inverter may have reverted to 0 W. A timeout that the site
+    /// cannot set is taken to outlast two renewals too.
+    fn get_max_write_gap(&self) -> Duration {
+        let timeout = self.reading.and_then(|(_, reading)| reading.revert_timeout);
+        let tolerance = InverterProfile::get_timer_tolerance(self.profile);
+        let earliest = tolerance
+            .compute_window(timeout.unwrap_or_default())
+            .earliest;
+        earliest.max(2 * MAX_RENEWAL_INTERVAL) - REVERT_MARGIN
     }
 
     /// Returns the time in which the inverter goes from its rating to 0 W, or zero without a profile.

@@ -304,8 +304,10 @@ impl BatteryModel {
 
     /// What [`crate::BatteryDriver`] would report for this battery, with the same quantization.
     pub fn get_reading(&self, offset: ChargeOffset) -> Option<BatteryReading> {
-        self.get_measurement()
-            .map(|measurement| measurement.to_reading(offset))
+        Some(BatteryReading {
+            revert_timeout: Some(self.revert_timeout),
+            ..self.get_measurement()?.to_reading(offset)
+        })
     }
 
     /// The values of the SunSpec registers, or `None` while the device does not answer.

@@ -22,6 +22,7 @@ use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_runner::needs_renewal;
 use nexbridge_scenario::{NetworkModel, Scenario, Settings, Traces};
 use nexbridge_settlement::gateway::MAX_PRICE_CHANGE_COUNT;
+use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, Manifest, NodeId, SecretKey, Setpoint, Signed};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -166,10 +167,12 @@ impl<'a> Simulation<'a> {
                 )
             });
         let mut models = scenario.sites.iter().enumerate().map(|(index, site)| {
+            let tolerance = InverterProfile::get_timer_tolerance(world.profiles[index]);
             BatteryModel::new(BatteryParameters::from_site(
                 site,
                 scenario.get_inverter(index),
             ))
+            .with_revert_timeout(tolerance.select_timeout(Duration::ZERO))
         });
         let shards = (0..world.manifest.members.len().div_ceil(shard_length))
             .map(|index| {

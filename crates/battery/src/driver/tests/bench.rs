@@ -38,6 +38,13 @@ pub struct MockDevice {
     pub alter_registers: fn(&mut MockDevice),
     pub response_time: Duration,
     pub is_silent: bool,
+    /// A request that follows the latest answered one sooner is dropped, or gets `early_exception`.
+    pub min_request_gap: Duration,
+    pub early_exception: Option<Exception>,
+    pub dropped_count: usize,
+    /// Every answered request, and its time.
+    pub requests: Vec<(Instant, Request)>,
+    has_dropped_request: bool,
     listener: TcpListener,
     pub connection: Option<(TcpStream, FrameBuffer)>,
     responses: VecDeque<(Instant, Vec<u8>)>,
@@ -51,6 +58,11 @@ impl MockDevice {
             alter_registers: |_| {},
             response_time: Duration::ZERO,
             is_silent: false,
+            min_request_gap: Duration::ZERO,
+            early_exception: None,
+            dropped_count: 0,
+            requests: Vec::new(),
+            has_dropped_request: false,
             listener: TcpListener::bind("127.0.0.1:0").unwrap(),
             connection: None,
             responses: VecDeque::new(),
@@ -127,12 +139,22 @@ impl MockDevice {
         };
         input.read_from(&mut stream).ok();
         while let Some(frame) = input.pop_frame().unwrap() {
-            if !self.is_silent {
+            let request = frame.decode_request().unwrap();
+            let is_early =
+                (self.requests.last()).is_some_and(|(time, _)| now - *time < self.min_request_gap);
+            self.dropped_count += usize::from(is_early);
+            let response = if self.is_silent {
+                None
+            } else if is_early {
+                self.early_exception.map(Err)
+            } else {
+                self.requests.push((now, request.clone()));
+                Some(self.execute_request(request))
+            };
+            self.has_dropped_request = response.is_none();
+            if let Some(response) = response {
                 let mut bytes = Vec::new();
-                frame.encode_response(
-                    &self.execute_request(frame.decode_request().unwrap()),
-                    &mut bytes,
-                );
+                frame.encode_response(&response, &mut bytes);
                 let start = self.responses.back().map_or(now, |(time, _)| *time);
                 self.responses
                     .push_back((start + self.response_time, bytes));
@@ -154,8 +176,9 @@ pub struct Bench {
     /// It is written while the latest reading shows an operating battery, and otherwise 0 W is.
     pub power: Power,
     is_operating: bool,
-    now: Instant,
-    next_write_at: Instant,
+    pub now: Instant,
+    pub next_write_at: Instant,
+    pub failed_poll_count: usize,
 }
 
 impl Bench {
@@ -176,6 +199,7 @@ impl Bench {
             is_operating: false,
             now: Instant(1),
             next_write_at: Instant(1),
+            failed_poll_count: 0,
         }
     }
 
@@ -186,6 +210,7 @@ impl Bench {
             self.driver.handle_ready();
             while let Some(BatteryEvent::Reading(reading)) = self.driver.poll_event(self.now) {
                 self.is_operating = reading.is_some_and(|reading| reading.is_operating);
+                self.failed_poll_count += usize::from(reading.is_none());
                 readings.extend(reading);
             }
             let power = (self.now >= self.next_write_at).then(|| {
@@ -198,7 +223,8 @@ impl Bench {
                 (self.driver.iterate_sessions()).zip([&mut self.battery, &mut self.meter])
             {
                 device.serve_requests(self.now);
-                is_in_transit |= session.get_deadline().is_some()
+                is_in_transit |= session.is_awaiting_device()
+                    && !device.has_dropped_request
                     && !device.is_silent
                     && device.responses.is_empty();
             }

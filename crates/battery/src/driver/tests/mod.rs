@@ -1,6 +1,7 @@
 //! What the driver does during and after a device's temporary faults.
 
 mod bench;
+mod requests;
 
 use crate::modbus::{Exception, Request};
 use crate::{DEFAULT_BATTERY_DEVICE, DEFAULT_METER_DEVICE, DeviceDescription, MeterReader};
@@ -39,7 +40,7 @@ fn first_reading_after_an_outage_has_current_registers_of_both_devices() {
 #[test]
 fn revert_timeout_follows_the_response_time() {
     let mut bench = start_bench();
-    for (response_time_ms, expected_s) in [(0, 1..=1), (300, 3..=4), (0, 1..=1)] {
+    for (response_time_ms, expected_s) in [(0, 3..=3), (300, 6..=6), (0, 3..=3)] {
         bench.battery.response_time = Duration::from_millis(response_time_ms);
         bench.collect_readings(15);
         let timeout_s = bench.battery.get_point("704.WSetRvrtTms").into();
@@ -62,7 +63,7 @@ fn revert_timeout_recovers_from_refused_writes() {
         bench.collect_readings(duration_s);
         bench.battery.filter_request = Box::new(|_| None);
         assert!(bench.collect_readings(8).pop().unwrap().is_operating);
-        assert_eq!(bench.battery.get_point("704.WSetRvrtTms"), 1);
+        assert_eq!(bench.battery.get_point("704.WSetRvrtTms"), 3);
     }
 }
 
@@ -213,13 +214,13 @@ fn timer_in_the_setpoint_is_doubled_while_the_device_refuses_it() {
     let mut bench = build_setpoint_timer_bench();
     bench.battery.filter_request = Box::new(|request| {
         matches!(request, Request::Write { address, values }
-            if address + 1 == get_address("704.WSetRvrtTms") && values[1] < 3)
+            if address + 1 == get_address("704.WSetRvrtTms") && values[1] < 5)
         .then_some(Exception::ILLEGAL_VALUE)
     });
     bench.collect_readings(4);
     let readings = bench.collect_readings(30);
     assert!(readings.iter().all(|reading| reading.is_operating));
-    assert_eq!(bench.battery.get_point("704.WSetRvrtTms"), 4);
+    assert_eq!(bench.battery.get_point("704.WSetRvrtTms"), 6);
 }
 
 #[test]
