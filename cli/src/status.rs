@@ -96,7 +96,10 @@ fn format_status(status: &Status) -> Vec<String> {
     let sustainable = &status.sustainable;
     let versions: Vec<_> = (status.versions.iter())
         .map(|count| format!("{} at {} of the sites", count.version, count.site_count))
-        .chain([format!("{} at this gateway", status.gateway_version)])
+        .chain([
+            format!("{} at this gateway", status.gateway_version),
+            format!("protocol level {}", status.protocol_level),
+        ])
         .collect();
     let unreachable = status
         .unreachable_site_count
@@ -221,10 +224,10 @@ fn format_outages(list: &OutageList) -> Vec<String> {
             } else {
                 "unreachable"
             },
-            if outage.cause == OutageCause::Maintenance {
-                "maintenance"
-            } else {
-                "fault"
+            match outage.cause {
+                OutageCause::Maintenance => "maintenance",
+                OutageCause::Fault => "fault",
+                OutageCause::Outdated => "outdated",
             },
             &format_time(outage.since_ms),
             &(format_quantity(outage.capacity_wh, "Wh") + note),

@@ -1,21 +1,17 @@
-//! `nexbridge fleet up`, `down`, `restart` and `exec`.
+//! `nexbridge fleet up`, `down` and `exec`.
 
 use super::DirectoryArgument;
-use anyhow::ensure;
 use nexbridge_client::{ClientOptions, GatewayClient};
 use nexbridge_fleet::host::{
     HostPlan, READY_MESSAGE, detach_from_terminal, find_supervisor, remove_retired_nodes,
-    restart_processes, run_supervisor, start_supervisor, stop_supervisor, wait_until,
+    run_supervisor, start_supervisor, stop_supervisor, wait_until,
 };
 use nexbridge_fleet::{FleetDirectory, read_current_manifest};
 use nexbridge_migration::manifest::version_1::is_version_1;
-use nexbridge_types::{GatewaySet, NodeId};
+use nexbridge_types::GatewaySet;
 use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::time::Duration;
-
-/// A batch of a rolling restart holds one site in this many. The others take over its power.
-const SITES_PER_RESTARTED_SITE: usize = 50;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -39,17 +35,6 @@ pub enum Command {
     Down {
         #[command(flatten)]
         directory: DirectoryArgument,
-    },
-    /// Restart this host's nodes a few at a time, and stop at the first failure
-    Restart {
-        #[command(flatten)]
-        directory: DirectoryArgument,
-        /// The nodes to restart; the default is all
-        #[arg(long, value_name = "ID,...", value_delimiter = ',')]
-        nodes: Vec<NodeId>,
-        /// How long each batch must stay up before the next one restarts
-        #[arg(long, value_name = "SECONDS", default_value = "3", value_parser = clap::value_parser!(u64).range(1..))]
-        pause: u64,
     },
     /// Run one process of launch.json in the foreground
     Exec {
@@ -129,11 +114,6 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             );
             Ok(())
         }
-        Command::Restart {
-            directory,
-            nodes,
-            pause,
-        } => restart_nodes(&directory.open()?, nodes, Duration::from_secs(pause)),
         Command::Exec { directory, name } => {
             Err(HostPlan::load_command(&program, &directory.open()?, &name)?
                 .exec()
@@ -183,36 +163,6 @@ fn wait_for_sites(plan: &HostPlan, gateways: GatewaySet, timeout: Duration) -> a
         eprintln!(
             "warning: after {timeout:?}, not every gateway reports {site_count} reachable sites; see `nexbridge status`"
         );
-    }
-    Ok(())
-}
-
-fn restart_nodes(
-    directory: &FleetDirectory,
-    mut ids: Vec<NodeId>,
-    pause: Duration,
-) -> anyhow::Result<()> {
-    let local_ids: Vec<_> = HostPlan::load(directory)?
-        .list_nodes()
-        .iter()
-        .map(|node| node.0)
-        .collect();
-    for id in &ids {
-        ensure!(
-            local_ids.contains(id),
-            "node {id} does not run on this host"
-        );
-    }
-    let batch_size = (local_ids.len() / SITES_PER_RESTARTED_SITE).max(1);
-    if ids.is_empty() {
-        ids = local_ids;
-    }
-    let (gateways, sites): (Vec<_>, Vec<_>) = ids.iter().partition(|id| id.is_gateway());
-    let mut restarted_count = 0;
-    for batch in sites.chunks(batch_size).chain(gateways.chunks(1)) {
-        restart_processes(directory, batch, pause)?;
-        restarted_count += batch.len();
-        println!("Restarted {restarted_count} of {} nodes.", ids.len());
     }
     Ok(())
 }

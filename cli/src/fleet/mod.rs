@@ -4,6 +4,9 @@ mod change;
 mod check;
 mod host;
 mod init;
+mod levels;
+mod rejoin;
+mod restart;
 mod retire;
 mod retire_gateway;
 
@@ -27,6 +30,14 @@ enum Command {
     Check(check::Arguments),
     #[command(flatten)]
     Host(host::Command),
+    /// Restart this host's nodes a few at a time, and stop if one does not rejoin the fleet
+    Restart(restart::RestartArguments),
+    /// Wait until nodes of this host have joined the fleet, or fail with the cause
+    Wait(restart::WaitArguments),
+    /// List the releases that the nodes run, and the nodes that are behind
+    Versions(nexbridged::gateway::ConnectionArguments),
+    /// Raise the protocol level, after which no node can go back to a release without it
+    Activate(levels::ActivateArguments),
     #[command(flatten)]
     Change(change::Command),
     /// Remove a gateway, or a site once it has settled its last interval, and relink its neighbors
@@ -53,6 +64,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Check(arguments) => return check::run(arguments),
         Command::Init(arguments) => init::run(arguments)?,
         Command::Host(command) => host::run(command)?,
+        Command::Restart(arguments) => restart::restart_nodes(arguments)?,
+        Command::Wait(arguments) => restart::wait_for_nodes(arguments)?,
+        Command::Versions(connection) => levels::print_versions(&connection)?,
+        Command::Activate(arguments) => levels::activate_level(&arguments)?,
         Command::Change(command) => change::run(command)?,
         Command::Retire(arguments) => retire::run(arguments)?,
     }

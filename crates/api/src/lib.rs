@@ -4,6 +4,7 @@
 mod error_response;
 mod host;
 pub mod quantity;
+pub mod releases;
 pub mod settlement;
 
 pub use error_response::ErrorResponse;
@@ -301,6 +302,9 @@ pub struct Status {
     pub gateway: String,
     /// The version of the gateway's software.
     pub gateway_version: String,
+    /// The protocol level in the gateway's manifest.
+    #[serde(default)]
+    pub protocol_level: u8,
     /// Hexadecimal.
     pub fleet_id: String,
     /// The gateway's fleet time.
@@ -425,6 +429,8 @@ pub enum OutageCause {
     /// The site was drained when it was last reachable.
     Maintenance,
     Fault,
+    /// The release of the site lacks the fleet's protocol level.
+    Outdated,
 }
 
 /// A site that is unreachable, or reachable but not in service.
@@ -436,7 +442,7 @@ pub struct Outage {
     pub capacity_wh: i64,
     /// True for a site that is connected but not in service.
     pub is_reachable: bool,
-    /// Whether the outage is maintenance or a fault.
+    /// Why the site is not in service.
     pub cause: OutageCause,
     /// When the site entered this state, as this gateway, the site or its neighbors have observed it.
     pub since_ms: u64,
@@ -480,6 +486,7 @@ pub enum EventKind {
     SitesDrained,
     SitesOutOfService,
     SitesInService,
+    SitesOutdated,
 }
 
 /// An entry of the gateway's stored event log.

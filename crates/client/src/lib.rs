@@ -265,6 +265,14 @@ impl GatewayClient {
             .block_on(self.endpoints[gateway_index].fetch_json("v1/outages"))
     }
 
+    pub fn fetch_releases(
+        &self,
+        gateway_index: usize,
+    ) -> Result<nexbridge_api::releases::ReleaseList, ClientError> {
+        self.runtime
+            .block_on(self.endpoints[gateway_index].fetch_json("v1/releases"))
+    }
+
     /// Returns the newest `limit` stored events, oldest first.
     pub fn fetch_events(
         &self,

@@ -4,9 +4,9 @@ use crate::FleetDirectory;
 use crate::change::Change;
 use crate::files::{read_manifest, read_secret_key, write_manifest, write_node_manifest};
 use crate::update::{MAX_UPDATE_LENGTH, ManifestUpdate, UpdateLog, encode_update};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use nexbridge_types::manifest::RevisionRecord;
-use nexbridge_types::{FleetTime, Manifest, NodeId, SUPPORTED_LEVELS, SecretKey, Signed};
+use nexbridge_types::{FleetTime, Manifest, NodeId, SecretKey, Signed};
 use rayon::prelude::*;
 use std::fs::File;
 use std::ops::RangeInclusive;
@@ -75,12 +75,9 @@ impl Authority {
         );
         let file_revision = manifest.parameters.revision;
         let log = replay_updates(directory, &mut manifest)?;
-        ensure!(
-            !manifest.parameters.is_release_outdated(),
-            "the fleet has protocol level {}, but this release supports only up to level {}; install a newer one",
-            manifest.parameters.protocol_level,
-            SUPPORTED_LEVELS.highest
-        );
+        if let Some(reason) = manifest.parameters.describe_outdated_release() {
+            bail!(reason);
+        }
         ensure!(
             log.revision >= file_revision,
             "the manifest has revision {file_revision}, but {} ends at revision {}; copy the missing \

@@ -1,5 +1,6 @@
 //! Derives the next revision of a manifest from a change of membership, keys or ratings. No I/O.
 
+use crate::activation::check_next_level;
 use crate::build::attach_gateways;
 use crate::topology::editor::MeshEditor;
 use crate::topology::graph::Graph;
@@ -9,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use nexbridge_migration::manifest::version_1::is_version_1;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::{RevisionKind, WeightChange};
-use nexbridge_types::{GatewaySet, Manifest, Member, Nameplate, NodeId, Power};
+use nexbridge_types::{GatewaySet, Level, Manifest, Member, Nameplate, NodeId, Power};
 
 #[derive(Clone, Debug)]
 pub enum Change {
@@ -37,6 +38,8 @@ pub enum Change {
     },
     /// Makes the gateways rebuild their log from what remains of it and from the sites.
     StartLogGeneration,
+    /// Raises the protocol level.
+    Activate(Level),
     /// Turns a version 1 manifest into the current format.
     Upgrade {
         throughput_price_micros_per_kwh: i64,
@@ -155,6 +158,10 @@ impl Change {
                 *waived ^= bit;
             }
             Self::CorrectTime { .. } => {}
+            &Self::Activate(level) => {
+                check_next_level(&old.parameters, level)?;
+                new.parameters.protocol_level = level;
+            }
             Self::StartLogGeneration => new.parameters.log_generation += 1,
             &Self::Upgrade {
                 throughput_price_micros_per_kwh,

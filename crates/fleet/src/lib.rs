@@ -1,5 +1,6 @@
 //! Fleet creation, topology checks, manifest updates and process launch.
 
+pub mod activation;
 pub mod authority;
 pub mod build;
 pub mod change;

@@ -1,9 +1,9 @@
 //! The messages of the membership channel, encoded with postcard.
 
-use nexbridge_types::{FleetTime, NodeId};
+use nexbridge_types::{FleetTime, LevelRange, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// An entry takes at most 19 bytes, so a page and its header fit `MAX_RELIABLE_MESSAGE_LENGTH`.
+/// An entry takes at most 21 bytes, so a page and its header fit `MAX_RELIABLE_MESSAGE_LENGTH`.
 pub(super) const PAGE_ENTRY_COUNT: usize = 1 << 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,6 +69,7 @@ impl std::fmt::Display for SoftwareVersion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SiteDetails {
     pub version: SoftwareVersion,
+    pub levels: LevelRange,
     /// The time without writes after which the battery idles. `None` if it keeps its last setpoint.
     pub watchdog_timeout_s: Option<u16>,
     /// The commissioned time between two updates of the power register, in tenths of a second.

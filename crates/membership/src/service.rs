@@ -157,6 +157,7 @@ impl MembershipService {
             let shared_state = *self.shared_state.lock_state();
             let details = Some(SiteDetails {
                 version: SoftwareVersion::get_current(),
+                levels: nexbridge_types::SUPPORTED_LEVELS,
                 watchdog_timeout_s: shared_state.watchdog_timeout_s,
                 refresh_period_ds: shared_state.refresh_period_ds,
             });

@@ -44,6 +44,8 @@ pub struct LinkReport {
 pub struct SiteStatus {
     pub site_id: String,
     pub manifest_revision: u64,
+    /// Set while the release lacks the fleet's protocol level.
+    pub outdated_reason: Option<String>,
     pub settings: OwnerSettings,
     /// Whether the site has handed its share to the others and can stop.
     pub is_handover_complete: bool,
@@ -68,12 +70,17 @@ pub struct SiteStatus {
 pub fn send_request(data_directory: &Path, request: &Request) -> Result<SiteStatus> {
     // Every release takes `GetStatus`, so a site of another one is recognized before anything changes.
     if !matches!(request, Request::GetStatus) {
-        exchange_request(data_directory, &Request::GetStatus)?;
+        fetch_status_fields::<SiteStatus>(data_directory)?;
     }
     exchange_request(data_directory, request)
 }
 
-fn exchange_request(data_directory: &Path, request: &Request) -> Result<SiteStatus> {
+/// Returns the fields of a [`SiteStatus`] that `T` has, which a site of another release may have too.
+pub fn fetch_status_fields<T: DeserializeOwned>(data_directory: &Path) -> Result<T> {
+    exchange_request(data_directory, &Request::GetStatus)
+}
+
+fn exchange_request<T: DeserializeOwned>(data_directory: &Path, request: &Request) -> Result<T> {
     let stream = (File::open(data_directory)
         .and_then(|directory| UnixStream::connect(build_socket_path(&directory))))
     .with_context(|| {
@@ -204,6 +211,7 @@ fn build_status(
         is_drain_complete: is_handover_complete && get_device(node).has_stayed_idle(now),
         site_id: node.get_manifest().member.id.to_string(),
         manifest_revision: node.get_manifest().parameters.revision,
+        outdated_reason: node.get_manifest().parameters.describe_outdated_release(),
         settings,
         is_in_service: observations.round.is_some_and(|round| round.is_in_service),
         holds_command: observations.round.is_some_and(|round| round.holds_command),

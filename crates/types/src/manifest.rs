@@ -95,6 +95,14 @@ impl FleetParameters {
         self.protocol_level > SUPPORTED_LEVELS.highest
     }
 
+    /// Returns the reason if this release is outdated.
+    pub fn describe_outdated_release(&self) -> Option<String> {
+        self.is_release_outdated().then(|| format!(
+            "the fleet has protocol level {}, but this release supports only up to level {}; install a newer release",
+            self.protocol_level, SUPPORTED_LEVELS.highest
+        ))
+    }
+
     /// Returns the level that this release states in what it initiates.
     pub fn get_active_level(&self) -> Level {
         (self.protocol_level).clamp(SUPPORTED_LEVELS.lowest, SUPPORTED_LEVELS.highest)

@@ -45,20 +45,31 @@ pub enum Channel {
     Unknown(u8),
 }
 
-/// The index is the channel's id on the wire.
-const KNOWN_CHANNELS: &[Channel] = &[
-    Channel::Settlement,
-    Channel::Manifest,
-    Channel::Membership,
-    Channel::Stop,
-    Channel::Pool,
-    Channel::Log,
-    Channel::Audit,
-];
+impl Channel {
+    /// The known ones. The index is the channel's id on the wire.
+    pub const ALL: &[Channel] = &[
+        Self::Settlement,
+        Self::Manifest,
+        Self::Membership,
+        Self::Stop,
+        Self::Pool,
+        Self::Log,
+        Self::Audit,
+    ];
+
+    /// Whether a link carries it only if both ends support the fleet's protocol level. A level may change the
+    /// messages of such a channel freely. Those of the others reach outdated nodes too.
+    pub fn needs_active_level(self) -> bool {
+        !matches!(
+            self,
+            Self::Manifest | Self::Membership | Self::Stop | Self::Audit
+        )
+    }
+}
 
 impl From<u8> for Channel {
     fn from(id: u8) -> Self {
-        (KNOWN_CHANNELS.get(usize::from(id)).copied()).unwrap_or(Self::Unknown(id))
+        (Channel::ALL.get(usize::from(id)).copied()).unwrap_or(Self::Unknown(id))
     }
 }
 
@@ -67,8 +78,8 @@ impl From<Channel> for u8 {
         if let Channel::Unknown(id) = channel {
             return id;
         }
-        let index = KNOWN_CHANNELS.iter().position(|known| *known == channel);
-        index.expect("KNOWN_CHANNELS lists every channel") as u8
+        let index = Channel::ALL.iter().position(|known| *known == channel);
+        index.expect("ALL lists every channel") as u8
     }
 }
 

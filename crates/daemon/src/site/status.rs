@@ -93,6 +93,9 @@ fn print_lines(status: &SiteStatus, settlement: &str) {
         "site {}: {state} (manifest revision {})",
         status.site_id, status.manifest_revision
     );
+    if let Some(reason) = &status.outdated_reason {
+        println!("outdated: {reason}");
+    }
     match status.reachable_site_count {
         Some(count) => {
             let role = if status.holds_command {

@@ -165,6 +165,7 @@ impl HostPlan {
             let entry = self.processes.get(&id.to_string())?;
             let has_tls = entry.has_option("--tls-certificate");
             Some(GatewayEndpoint {
+                id,
                 url: format!("{}://{address}", if has_tls { "https" } else { "http" }),
                 needs_credentials: has_tls || entry.has_option("--token-file"),
             })
@@ -175,6 +176,7 @@ impl HostPlan {
 
 /// The API of one of the host's gateways.
 pub struct GatewayEndpoint {
+    pub id: NodeId,
     pub url: String,
     /// Whether a client needs an access token or the certificate's authority.
     pub needs_credentials: bool,

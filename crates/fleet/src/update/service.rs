@@ -176,6 +176,9 @@ impl Service for ManifestService {
             Some(ServiceOutput::ApplyManifest(manifest)) => {
                 let revision = manifest.parameters.revision;
                 log::info!("applied manifest revision {revision}");
+                if let Some(reason) = manifest.parameters.describe_outdated_release() {
+                    log::warn!("this node is outdated: {reason}");
+                }
                 if manifest.neighbors.is_empty() {
                     log::warn!(
                         "revision {revision} retires this node or replaces its key; all links are closed"

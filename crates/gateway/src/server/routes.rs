@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response, Sse, sse};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use futures_util::{Stream, StreamExt, stream};
+use nexbridge_api::releases::ReleaseList;
 use nexbridge_api::{ErrorResponse, ManifestReceipt, OutageList, Refusal, RefusalCode, Status};
 use nexbridge_fleet::update::MAX_UPDATE_LENGTH;
 use nexbridge_node::read_clock;
@@ -37,6 +38,7 @@ pub(super) type SharedState = State<Arc<GatewayState>>;
         commands::submit_stop_order,
         get_status,
         get_outages,
+        get_releases,
         stream_events,
         history::routes::get_power_history,
         history::routes::get_event_history,
@@ -63,6 +65,7 @@ pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Ro
         .route("/v1/stop", post(commands::submit_stop_order))
         .route("/v1/status", get(get_status))
         .route("/v1/outages", get(get_outages))
+        .route("/v1/releases", get(get_releases))
         .route("/v1/events", get(stream_events))
         .route("/v1/power/history", get(history::routes::get_power_history))
         .route(
@@ -132,6 +135,15 @@ async fn get_outages(
     let limit = query?.limit.unwrap_or(usize::MAX);
     run_blocking(state, JobClass::OutageList, move |state| {
         Ok(state.lock_view().build_outage_list(read_clock(), limit))
+    })
+    .await
+}
+
+/// List the sites by the release that they run
+#[utoipa::path(get, path = "/v1/releases", responses((status = 200, description = "The newest list", body = ReleaseList)))]
+async fn get_releases(State(state): SharedState) -> Result<Response, ErrorResponse> {
+    run_blocking(state, JobClass::OutageList, |state| {
+        Ok(state.lock_view().build_release_list())
     })
     .await
 }

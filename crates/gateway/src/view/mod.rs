@@ -5,6 +5,7 @@ mod coarse_power;
 mod commands;
 mod events;
 mod integrity;
+mod releases;
 mod request;
 mod roster;
 mod shortfall;

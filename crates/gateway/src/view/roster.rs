@@ -1,8 +1,8 @@
 //! The sites that are not in service, since when, and why.
 
 use nexbridge_api::{Event, EventKind, Outage, OutageCause, VersionCount};
-use nexbridge_membership::{SiteReport, SiteState};
-use nexbridge_types::{FleetTime, Manifest, Nameplate, NodeId};
+use nexbridge_membership::{SiteReport, SiteState, SoftwareVersion};
+use nexbridge_types::{FleetTime, LevelRange, Manifest, Nameplate, NodeId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub(super) struct Roster {
     pub unreachable: Option<(u32, i64)>,
     pub unreachable_rating_w: i64,
     pub versions: Vec<VersionCount>,
+    /// By site id, as of the newest list that had the site.
+    pub releases: BTreeMap<u32, (SoftwareVersion, LevelRange)>,
     /// The longest among the power registers of the listed sites, once a census has listed them.
     pub max_refresh_period: Option<Duration>,
     /// As of the newest list that had the site.
@@ -134,7 +136,12 @@ impl Roster {
             }
             let index = (self.outages).binary_search_by_key(&site_id, |outage| outage.site_id);
             let previous = index.ok().map(|index| &self.outages[index]);
-            let state = classify_site(report.map(|report| report.state), previous);
+            let mut state = classify_site(report.map(|report| report.state), previous);
+            if (report.and_then(|report| report.details))
+                .is_some_and(|details| details.levels.highest < manifest.parameters.protocol_level)
+            {
+                state = Some((true, OutageCause::Outdated));
+            }
             let reported_at = report.and_then(SiteReport::get_start_time);
             // A gateway that was cut off has listed the site as unreachable before its neighbors lost it.
             let unchanged = previous.filter(|outage| {
@@ -221,6 +228,8 @@ impl Roster {
             let timeout_s = details.watchdog_timeout_s;
             self.version +=
                 u64::from(self.watchdog_timeouts.insert(id.0, timeout_s) != Some(timeout_s));
+            self.releases
+                .insert(id.0, (details.version, details.levels));
             *counts.entry(details.version).or_default() += 1;
             max_period_ds = details.refresh_period_ds.max(max_period_ds);
         }
@@ -262,7 +271,8 @@ fn get_event_kind(state: Option<(bool, OutageCause)>) -> EventKind {
         None => EventKind::SitesInService,
         Some((true, OutageCause::Fault)) => EventKind::SitesOutOfService,
         Some((true, OutageCause::Maintenance)) => EventKind::SitesDrained,
-        Some((false, OutageCause::Fault)) => EventKind::SitesUnreachable,
+        Some((true, OutageCause::Outdated)) => EventKind::SitesOutdated,
+        Some((false, OutageCause::Fault | OutageCause::Outdated)) => EventKind::SitesUnreachable,
         Some((false, OutageCause::Maintenance)) => EventKind::SitesOfflineForMaintenance,
     }
 }
@@ -271,6 +281,9 @@ fn build_event(kind: EventKind, site_ids: Vec<u32>, time: FleetTime) -> Event {
     let description = match kind {
         EventKind::SitesOutOfService => "without a working battery",
         EventKind::SitesDrained => "drained for maintenance",
+        EventKind::SitesOutdated => {
+            "outdated, with a release that lacks the fleet's protocol level"
+        }
         EventKind::SitesUnreachable => "unreachable",
         EventKind::SitesOfflineForMaintenance => "offline for maintenance",
         _ => "back in service",

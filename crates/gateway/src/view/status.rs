@@ -44,6 +44,7 @@ impl FleetView {
         let mut status = Status {
             gateway: self.id.to_string(),
             gateway_version: SoftwareVersion::get_current().to_string(),
+            protocol_level: self.parameters.protocol_level.0,
             fleet_id: hex::encode(self.parameters.fleet_id),
             fleet_time_ms: self.get_fleet_time(now).0,
             manifest_revision: self.parameters.revision,

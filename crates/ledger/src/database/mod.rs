@@ -27,6 +27,13 @@ pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
 /// Version 2 lacks `replicas`. From version 3 on, `application_id` repeats the number, so that a
 /// damaged one is not taken for a later one.
 const SCHEMA_VERSION: i32 = 3;
+/// It adds a column to `saved`, with the first entry of the test level. See [`nexbridge_types::Level::is_test`].
+const TEST_SCHEMA_VERSION: i32 = SCHEMA_VERSION + 1;
+const MAX_SCHEMA_VERSION: i32 = if nexbridge_types::level::IS_TEST_BUILD {
+    TEST_SCHEMA_VERSION
+} else {
+    SCHEMA_VERSION
+};
 /// This table exists, in a file of any version, while the ledger may lack the newest receipts.
 pub(crate) const RESTORED_TABLE: &str = "restored";
 const CHECKSUM_LENGTH: usize = 8;
@@ -91,7 +98,7 @@ impl Contents {
             connection.pragma_query_value(None, "application_id", |row| row.get(0))?;
         let owner = match version {
             0 | 1 if !connection.table_exists(None, "owner")? => None,
-            2..=SCHEMA_VERSION => {
+            2..=MAX_SCHEMA_VERSION => {
                 check_schema(connection, version)?;
                 let owner = query_values(connection, "SELECT bytes FROM owner", [])?.pop();
                 Some(owner.ok_or_else(|| ErrorKind::Corrupt("it has no owner".into()))?)
@@ -143,7 +150,8 @@ fn check_schema(connection: &Connection, version: i32) -> Result<(), ErrorKind> 
     let definitions = list_definitions(connection)?;
     let mut expected = list_definitions(&reference)?
         .into_iter()
-        .filter(|(name, _)| version > 2 || name != b"replicas");
+        .filter(|(name, _)| version > 2 || name != b"replicas")
+        .filter(|(name, _)| version != TEST_SCHEMA_VERSION || name != b"saved");
     if expected.all(|definition| definitions.contains(&definition)) {
         return Ok(());
     }

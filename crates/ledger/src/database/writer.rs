@@ -2,15 +2,15 @@
 
 use super::replacement::install_repaired_ledger;
 use super::{
-    Contents, LEDGER_FILE_NAME, Owner, RESTORED_TABLE, SCHEMA, SCHEMA_VERSION, Tail, encode_value,
-    query_values,
+    Contents, LEDGER_FILE_NAME, Owner, RESTORED_TABLE, SCHEMA, SCHEMA_VERSION, TEST_SCHEMA_VERSION,
+    Tail, encode_value, query_values,
 };
 use crate::error::ErrorKind;
 use crate::receipts::get_billed_interval;
 use crate::v1::build_migration;
 use crate::v1::recovery::{Event, Message, Recovery, has_started_empty};
 use nexbridge_settlement::store::{Gap, MAX_GAP_COUNT, StoreRequest, StoreResponse, StoredState};
-use nexbridge_settlement::{Entry, Price, encode};
+use nexbridge_settlement::{Entry, Price, Sequence, encode};
 use nexbridge_types::NodeId;
 use rusqlite::{Connection, params};
 use std::fs::File;
@@ -84,7 +84,7 @@ impl LedgerWriter {
             state.undated_sample = query_values(&connection, query, [])?.pop();
             state.gaps = list_gaps(&connection)?;
         }
-        if contents.version == SCHEMA_VERSION {
+        if contents.version >= SCHEMA_VERSION {
             let replicas = query_values(&connection, "SELECT bytes FROM replicas", [])?;
             state.replicas = replicas.into_iter().collect();
             writer.stored_owner = contents.owner;
@@ -208,7 +208,13 @@ fn insert_entry(connection: &Connection, entry: &Entry) -> Result<(), ErrorKind>
         return Ok(());
     };
     let values = params![sequence, get_billed_interval(entry), bytes];
-    connection.execute("INSERT INTO saved VALUES (?, ?, ?)", values)?;
+    connection.execute(
+        "INSERT INTO saved (sequence, interval, bytes) VALUES (?, ?, ?)",
+        values,
+    )?;
+    if (entry.headers.last()).is_some_and(|header| header.value.level.is_test()) {
+        write_test_column(connection, sequence)?;
+    }
     for change in [
         "DELETE FROM pending WHERE sequence <= ?1",
         "DELETE FROM gaps WHERE sequence = ?1 + 1",
@@ -220,6 +226,19 @@ fn insert_entry(connection: &Connection, entry: &Entry) -> Result<(), ErrorKind>
     let next_interval = acknowledgement.value.next_interval;
     connection.execute("DELETE FROM readings WHERE interval < ?", [next_interval])?;
     connection.execute("DELETE FROM undated_sample WHERE id = 0", [])?;
+    Ok(())
+}
+
+fn write_test_column(connection: &Connection, sequence: Sequence) -> rusqlite::Result<()> {
+    if !connection.column_exists(None, "saved", "is_test")? {
+        connection.execute_batch("ALTER TABLE saved ADD COLUMN is_test INTEGER")?;
+        connection.pragma_update(None, "user_version", TEST_SCHEMA_VERSION)?;
+        connection.pragma_update(None, "application_id", TEST_SCHEMA_VERSION)?;
+    }
+    connection.execute(
+        "UPDATE saved SET is_test = 1 WHERE sequence = ?",
+        [sequence],
+    )?;
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 
 mod delivery;
 mod integrity;
+mod levels;
 mod manifest;
 mod neighbor;
 mod pruning;

@@ -22,9 +22,16 @@ impl Node {
     ) {
         loop {
             while let Some((channel, event)) = self.events.pop_front() {
+                let is_hidden = self.is_from_hidden_link(&event);
                 for service in services
                     .iter_mut()
                     .filter(|service| channel.is_none() || service.get_channel() == channel)
+                    .filter(|service| {
+                        !(is_hidden
+                            && service
+                                .get_channel()
+                                .is_some_and(Channel::needs_active_level))
+                    })
                 {
                     service.handle_event(now, &event);
                 }
@@ -34,6 +41,13 @@ impl Node {
                     let get_channel =
                         || (service.get_channel()).expect("a service that sends has a channel");
                     match output {
+                        ServiceOutput::Send { peer, .. }
+                        | ServiceOutput::SendReliable { peer, .. }
+                            if get_channel().needs_active_level()
+                                && self.lacks_active_level(peer) =>
+                        {
+                            self.counters.dropped_messages += 1;
+                        }
                         ServiceOutput::Send { peer, payload } => {
                             self.queue_message(peer, get_channel(), payload);
                         }

@@ -4,7 +4,7 @@ use super::neighbor::{Neighbor, has_loss_bursts};
 use super::{Direction, Node};
 use crate::link::Wait;
 use crate::wire::datagram::{LinkHeader, MAX_PLAINTEXT_LENGTH};
-use crate::wire::frame::{Frame, MAX_TIME_FRAMES_LENGTH};
+use crate::wire::frame::{Frame, MAX_TIME_FRAMES_LENGTH, UnknownFrame};
 use crate::wire::mix::{DiffusionFrame, MeanFrame};
 use crate::wire::{MAX_DATAGRAM_LENGTH, MAX_RECORD_OVERHEAD};
 use nexbridge_push_sum::gather::Expectation;
@@ -147,6 +147,9 @@ impl Node {
             }
             #[cfg(feature = "frame-filter")]
             let frame = self.filter_frame(frame, output);
+            if output.len() >= 2 * max_length && self.manifest.parameters.protocol_level.is_test() {
+                Frame::Unknown(UnknownFrame::TEST).encode(output);
+            }
             Frame::Epoch(frame).encode(output);
         }
     }

@@ -220,7 +220,17 @@ impl Announcement {
         parameters: &FleetParameters,
         secret: Option<&SecretKey>,
     ) -> Self {
-        Self::from_encoded(id, Encoded::new(statement), parameters, secret)
+        let extension: &[u8] = if statement.layout.level.is_test() {
+            b"test field"
+        } else {
+            &[]
+        };
+        Self::from_encoded(
+            id,
+            Encoded::with_extension(statement, extension),
+            parameters,
+            secret,
+        )
     }
 
     pub fn from_encoded(

@@ -100,6 +100,12 @@ pub struct UnknownFrame<'a> {
 }
 
 impl UnknownFrame<'_> {
+    /// It precedes the epoch frames of the test level. Its tag never gets a meaning.
+    pub(crate) const TEST: Self = Self {
+        tag: 0xff,
+        body: b"test frame",
+    };
+
     /// Returns the id of its epoch, if it is an epoch frame.
     pub fn get_epoch_id(&self) -> Option<EpochId> {
         (decode_epoch_id(&mut &*self.body).ok()).filter(|_| is_epoch_tag(self.tag))

@@ -24,10 +24,13 @@ define_lanes! {
     end = pub EPOCH_LANE_COUNT
 }
 
+/// Counts the sites that know it. See [`Level::is_test`].
+const TEST_LANE: usize = EPOCH_LANE_COUNT;
+
 /// The most lanes that a node sums, including those that it does not know. With the check lane, a mask then takes
 /// four blocks of BLAKE3 output.
 pub const MAX_LANE_COUNT: usize = 62;
-const _: () = assert!(EPOCH_LANE_COUNT <= MAX_LANE_COUNT);
+const _: () = assert!(TEST_LANE < MAX_LANE_COUNT);
 
 /// The sum of the ages of 500,000 sites then fits the lane.
 const AGE_UNIT: Duration = Duration::from_millis(10);
@@ -56,7 +59,7 @@ impl Layout {
         Self {
             level,
             base_level: Level::FIRST,
-            lane_count: EPOCH_LANE_COUNT as u8,
+            lane_count: EPOCH_LANE_COUNT as u8 + u8::from(level.is_test()),
         }
     }
 
@@ -94,6 +97,9 @@ impl Input {
             lanes[lane] = unit.encode(power.0 as f64);
         }
         if !self.id.is_gateway() {
+            if layout.level.is_test() {
+                lanes[TEST_LANE] = 1;
+            }
             lanes[BASIS_LANE] = i32::from(self.follows_basis);
             lanes[IDLE_LANE] = i32::from(self.is_idle);
             lanes[MEMBERSHIP_LANE] = self.membership_tag;
@@ -120,6 +126,9 @@ impl Gathered {
         basis_command: Power,
         lanes: [i32; MAX_LANE_COUNT],
     ) -> Self {
+        if statement.layout.level.is_test() {
+            log::info!("the test lane counts {} sites", lanes[TEST_LANE]);
+        }
         let unit = statement.get_unit();
         let totals = FleetTotals {
             lanes: std::array::from_fn(|lane| lanes[lane]),

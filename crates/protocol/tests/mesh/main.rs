@@ -2,6 +2,7 @@
 
 mod fleet_time;
 mod leases;
+mod levels;
 mod links;
 mod local_use;
 mod masks;

@@ -2,12 +2,16 @@
 
 use super::book::{ExcludedSites, ExclusionList};
 use super::prices::PriceList;
-use crate::{Acknowledgement, Commitment, Header, Interval, Receipt, Sequence, decode};
+use crate::{Acknowledgement, Commitment, Header, Interval, Receipt, Sequence, decode, encode};
 use nexbridge_log::Storage;
-use nexbridge_types::{NodeId, Signed};
+use nexbridge_types::{Level, NodeId, SUPPORTED_LEVELS, Signed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io;
+
+/// An entry starts with this byte and its protocol level. One of a release without levels starts with its command,
+/// whose tag is lower.
+const LEVEL_MARKER: u8 = 0xff;
 
 /// The gateway that received an item has verified its signatures. Applying it checks everything else.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +52,8 @@ pub(super) enum Command {
     Headers(Vec<Header>),
     /// A replica of the schedule that a site has returned after a later publication.
     LostPrices(Signed<PriceList>),
+    /// See [`Level::is_test`].
+    Test,
 }
 
 /// What reaches the log from a site.
@@ -74,9 +80,28 @@ pub(super) fn build_corruption_error(subject: impl std::fmt::Display) -> io::Err
 }
 
 impl Command {
+    pub fn encode_entry(&self, level: Level) -> Vec<u8> {
+        encode(&(LEVEL_MARKER, level, self))
+    }
+
     pub fn read(storage: &impl Storage, log_index: u64) -> io::Result<Self> {
-        decode(&storage.read_command(log_index)?)
-            .ok_or_else(|| build_corruption_error(format_args!("log entry {log_index}")))
+        Self::decode_entry(&storage.read_command(log_index)?, log_index)
+    }
+
+    /// The error for a later level is not `InvalidData`, after which the gateway would replace its store.
+    fn decode_entry(bytes: &[u8], log_index: u64) -> io::Result<Self> {
+        let (level, command) = match bytes {
+            [LEVEL_MARKER, level, command @ ..] => (Level(*level), command),
+            command => (Level::FIRST, command),
+        };
+        if level > SUPPORTED_LEVELS.highest {
+            let message = format!(
+                "log entry {log_index} has protocol level {level}, but this release supports only up to level {}; install a newer release",
+                SUPPORTED_LEVELS.highest
+            );
+            return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+        }
+        decode(command).ok_or_else(|| build_corruption_error(format_args!("log entry {log_index}")))
     }
 }
 
@@ -113,5 +138,21 @@ impl ReceiptReader {
                 "the receipt at {location:?}"
             ))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entry_of_a_later_level_is_unsupported_and_not_corrupt() {
+        let command = Command::Deadline(7);
+        for bytes in [encode(&command), command.encode_entry(Level::FIRST)] {
+            assert_eq!(Command::decode_entry(&bytes, 1).unwrap(), command);
+        }
+        let later_entry = command.encode_entry(Level(SUPPORTED_LEVELS.highest.0 + 1));
+        let error = Command::decode_entry(&later_entry, 1).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::Unsupported);
     }
 }

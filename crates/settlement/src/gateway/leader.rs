@@ -55,6 +55,7 @@ pub(super) struct Leader {
     queued_hashes: BTreeSet<[u8; 32]>,
     price_lists: BTreeMap<u64, Signed<PriceList>>,
     restoration_deadline: Instant,
+    has_proposed_test_command: bool,
 }
 
 impl Leader {
@@ -67,6 +68,7 @@ impl Leader {
             queued_hashes: BTreeSet::new(),
             price_lists: BTreeMap::new(),
             restoration_deadline: now + RESTORATION_TIMEOUT,
+            has_proposed_test_command: false,
         }
     }
 
@@ -100,7 +102,7 @@ impl Leader {
             return Ok(None);
         }
         let mut items = Vec::new();
-        // Leaves room for the command's tag and count.
+        // Leaves room for the command's level, tag and count.
         let mut length = 16;
         while let Some(item) = self.queue.pop_front() {
             let bytes = encode(&item);
@@ -223,6 +225,11 @@ impl Leader {
         if let Some(command) = view.attendance.build_command(now, &view.book.exclusions) {
             return Ok(Some(command));
         }
+        if parameters.protocol_level.is_test()
+            && !std::mem::replace(&mut self.has_proposed_test_command, true)
+        {
+            return Ok(Some(Command::Test));
+        }
         let timeout = MATCH_TIMEOUT.max(MATCH_TIMEOUT_PER_SITE * parameters.site_count);
         let expired = view
             .header_times
@@ -282,6 +289,8 @@ fn build_header(
     delivery: &mut Delivery,
 ) -> io::Result<Header> {
     let (manifest, parameters) = (view.manifest, &view.manifest.parameters);
+    // A new leader's manifest may be older than the previous one's.
+    let level = (parameters.get_active_level()).max(previous.unwrap_or_default().level);
     let previous = previous.filter(|header| header.period == cursor.period);
     let total_weight_kwh = previous.map_or_else(
         || manifest.sum_weights_kwh(cursor.weight_revision),
@@ -295,6 +304,7 @@ fn build_header(
     let [share_index, throughput_index] =
         delivery.compute_indexes(cursor.interval, total_weight_kwh);
     let mut header = Header {
+        level,
         fleet_id: parameters.fleet_id,
         interval: cursor.interval,
         period: cursor.period,

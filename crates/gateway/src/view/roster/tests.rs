@@ -6,6 +6,7 @@ use nexbridge_membership::SiteDetails;
 /// Site 0 has no watchdog, site 1 one of 60 s, and site 2 an older version.
 fn build_report(id: NodeId, state: SiteState) -> SiteReport {
     let details = Some(SiteDetails {
+        levels: nexbridge_types::SUPPORTED_LEVELS,
         version: nexbridge_membership::SoftwareVersion([1, if id.0 == 2 { 9 } else { 10 }, 0]),
         watchdog_timeout_s: [None, Some(60), Some(2)][id.0 as usize],
         refresh_period_ds: [0, 30, 2][id.0 as usize],

@@ -41,6 +41,7 @@ fn deliver_round(view: &mut FleetView, time_s: u64, state: SiteState) -> Status 
 
 fn deliver_census(view: &mut FleetView, time_s: u64, state: SiteState, since_s: u32) -> Status {
     let details = SiteDetails {
+        levels: nexbridge_types::SUPPORTED_LEVELS,
         version: SoftwareVersion::get_current(),
         watchdog_timeout_s: Some(WATCHDOG_TIMEOUT_S),
         refresh_period_ds: 0,

@@ -90,6 +90,7 @@ impl Book {
         assert!(self.has_weights(manifest));
         match command {
             None => {}
+            Some(Command::Test) => log::info!("applied the test command"),
             Some(Command::Start {
                 interval,
                 weight_revision,

@@ -1,7 +1,6 @@
 //! Passes items and prices to the leader, and at the leader appends commands to the log.
 
 use super::{PRICE_LIST_TIMEOUT, Pool};
-use crate::encode;
 use crate::gateway::command::Item;
 use crate::gateway::leader::{Leader, View};
 use crate::gateway::links::PeerMessage;
@@ -113,8 +112,11 @@ impl<S: Store> Pool<S> {
             let Some(command) = command else {
                 return Ok(());
             };
-            self.replica
-                .propose(now, encode(&command), &mut self.store)?;
+            self.replica.propose(
+                now,
+                command.encode_entry(self.manifest.parameters.get_active_level()),
+                &mut self.store,
+            )?;
         }
     }
 }

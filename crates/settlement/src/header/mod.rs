@@ -1,13 +1,20 @@
 //! The public terms of one interval, and the position that follows from them.
 
+mod encoding;
+
 use crate::{Amount, FleetId, Interval, Period, Price, Registers};
+use nexbridge_types::Level;
 use nexbridge_types::signed::Signable;
 use serde::{Deserialize, Serialize};
 
 /// The gateways log one after the end of each interval. The indexes follow the charge levels, so their
 /// encoding has a fixed length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Header {
+    /// The protocol level by which the interval is settled. It never falls.
+    #[serde(default, skip_serializing_if = "encoding::is_first_level")]
+    pub level: Level,
     pub fleet_id: FleetId,
     pub interval: Interval,
     pub period: Period,
