@@ -35,6 +35,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 
 - [One command path with three outcomes](command-path.md)
 - [The stop is a register of its own](emergency-stop.md)
+- [A release names the stops that it ends](causal-stops.md)
 - [A stored sequence, an issue time, and no disk write before forwarding](setpoint-replay-protection.md)
 - [Two orders of commands that no node can know](command-order-without-evidence.md)
 - [A random campaign for commands](command-campaign.md)

@@ -27,3 +27,5 @@ epoch before a result can count the site. The test restarts a fleet in which onl
 
 Dropping an order when its key is revoked, as for setpoints, would make a key rotation release a stop. Nodes
 keep it. The price is that an emptied node cannot verify it, which the manual says.
+
+The order by sequence was later replaced by [causal stops](causal-stops.md).

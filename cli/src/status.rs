@@ -78,7 +78,11 @@ fn format_heading(status: &Status) -> String {
 fn format_status(status: &Status) -> Vec<String> {
     let format_power = |power_w: Option<i64>| power_w.map(|power_w| format_quantity(power_w, "W"));
     let commanded = match (&status.stop, &status.setpoint) {
-        (Some(stop), _) => format!("STOPPED since {}", format_time(stop.issued_at_ms)),
+        (Some(stop), _) => format!(
+            "STOPPED since {} with {}",
+            format_time(stop.issued_at_ms),
+            stop.describe_key()
+        ),
         (None, Some(setpoint)) => format!(
             "{}, valid for {:.1} s",
             format_quantity(status.commanded_w, "W"),

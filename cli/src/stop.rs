@@ -2,12 +2,13 @@
 
 use crate::setpoint::{describe_source, print_line};
 use anyhow::Result;
+use nexbridge_api::quantity::format_time;
 use nexbridged::gateway::OperatorArguments;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// End the stop. The batteries stay idle until the next setpoint
+    /// End the stops that the gateways hold now. The batteries stay idle until the next setpoint
     #[arg(long)]
     release: bool,
     #[command(flatten)]
@@ -24,6 +25,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         ("Stop", operator.submit_stop())
     };
     let (receipt, client) = (submission.wait_for_all_replies(), operator.get_client());
+    for stop in &receipt.named_stops {
+        let (time, key) = (format_time(stop.issued_at_ms), stop.describe_key());
+        print_line(&format!("Releasing the stop of {time} with {key}"));
+    }
+    if arguments.release && receipt.named_stops.is_empty() && receipt.is_acknowledged() {
+        print_line("No gateway that has answered had a stop");
+    }
     let reason = (receipt.iter_acknowledgements())
         .find_map(|acknowledgement| acknowledgement.unconfirmed_reason.as_ref());
     if let Some(reason) = reason.filter(|_| !receipt.is_delivered()) {

@@ -1,4 +1,4 @@
-"""Signs a setpoint and a stop with no project code, in the format of docs/http-api.md."""
+"""Signs a setpoint, a stop and its release with no project code, in the format of docs/http-api.md."""
 
 from pathlib import Path
 
@@ -35,7 +35,28 @@ def sign_command(
     }
 
 
-def test_independently_signed_setpoint_and_stop_are_delivered(tmp_path: Path) -> None:
+def sign_release(
+    key: Ed25519PrivateKey, fleet_id: str, sequence: int, stop_ids: list[str]
+) -> dict[str, object]:
+    public_key = key.public_key().public_bytes_raw()
+    signature = key.sign(
+        b"nexbridge release v1\0"
+        + bytes.fromhex(fleet_id)
+        + encode_varint(sequence)
+        + encode_varint(len(stop_ids))
+        + b"".join(map(bytes.fromhex, stop_ids))
+        + public_key
+    )
+    return {
+        "fleet_id": fleet_id,
+        "sequence": sequence,
+        "stop_ids": stop_ids,
+        "operator_key": public_key.hex(),
+        "signature": signature.hex(),
+    }
+
+
+def test_independently_signed_commands_are_delivered(tmp_path: Path) -> None:
     key = Ed25519PrivateKey.generate()
     public_key = key.public_key().public_bytes_raw()
     with run_fleet(tmp_path) as fleet:
@@ -66,4 +87,16 @@ def test_independently_signed_setpoint_and_stop_are_delivered(tmp_path: Path) ->
             "/v1/stop", sign_command(key, "stop", status["fleet_id"], stop)
         )
         fleet.wait_for_power(0)
-        assert fleet.fetch_status()["stop"]["operator_key"] == public_key.hex()
+        status = fleet.fetch_status()
+        assert status["stop"]["operator_key"] == public_key.hex()
+        assert status["has_fleet_time"]
+        sequence = max(
+            status["highest_sequence"] + 1000, status["fleet_time_ms"] * 1000
+        )
+        stop_ids = [held_stop["id"] for held_stop in status["stops"]]
+        fleet.fetch_path(
+            "/v1/stop/release",
+            sign_release(key, status["fleet_id"], sequence, stop_ids),
+        )
+        status = fleet.fetch_status()
+        assert (status["stop"], status["stops"]) == (None, [])

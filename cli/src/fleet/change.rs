@@ -351,10 +351,7 @@ fn correct_revision_time(
                 && (manifest.find_publication_time(removal_revision))
                     .is_none_or(|time| !current_intervals.contains(&schedule.get_interval(time)))
         });
-    let current_times = FleetTime(state.fleet_time.0.saturating_sub(MAX_STATUS_AGE_MS))
-        ..=FleetTime(state.fleet_time.0 + MAX_STATUS_AGE_MS);
     if has_misdated_removal
-        || authority.has_misdated_key_removal(published_revision, current_times)?
         || manifest.find_revision_before(schedule.get_end_time(latest_interval)) < revision
     {
         let first_revision = published_revision + 1;

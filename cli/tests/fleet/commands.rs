@@ -52,12 +52,27 @@ fn stop_ends_balancing_outranks_clients_and_outlasts_a_restart_without_disks() {
     });
     fleet.run_expecting("setpoint 1MW --once", 1);
 
-    assert_contains(&fleet.run("stop --release"), &["Release: delivered"]);
+    assert_contains(
+        &fleet.run("stop --release"),
+        &[
+            "Releasing the stop of 20",
+            "with the key",
+            "Release: delivered",
+        ],
+    );
     fleet.wait_for_status("the stop is released", |status| {
         status.stop.is_none() && is_idle(status)
     });
     fleet.run("setpoint 1MW --once");
     fleet.wait_for_power(1_000_000);
+    assert_contains(
+        &fleet.run("stop --release"),
+        &[
+            "No gateway that has answered had a stop",
+            "Release: delivered",
+        ],
+    );
+    fleet.wait_for_status("the setpoint stays", |status| status.setpoint.is_some());
 }
 
 /// Returns whether the command is delivered. Only one that has stalled for the 0.2 s of concurrency may lose to the

@@ -6,16 +6,16 @@ mod host;
 pub mod quantity;
 pub mod releases;
 pub mod settlement;
+mod stop;
 
 pub use error_response::ErrorResponse;
 pub use host::is_loopback_host;
 pub use nexbridge_commands::{Acknowledgement, Refusal, RefusalCode};
+pub use stop::{ActiveStop, ReleaseRequest, StopId, StopRequest};
 
 use ed25519_dalek::Signature;
-use nexbridge_commands::StopConfirmation;
-use nexbridge_commands::StopOrder;
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::{FleetTime, GatewaySet, Power, Setpoint, Signed, StopState};
+use nexbridge_types::{FleetTime, GatewaySet, Power, Setpoint, Signed};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -88,92 +88,6 @@ impl From<SetpointRequest> for Signed<Setpoint> {
     }
 }
 
-/// A stop or its release, and the operator's Ed25519 signature over it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct StopRequest {
-    /// The ID of the fleet, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
-    pub fleet_id: [u8; 16],
-    /// Must exceed the sequence of every earlier stop and release, and for a release also that of
-    /// every setpoint.
-    pub sequence: u64,
-    /// False for a release.
-    pub is_stopped: bool,
-    /// The fleet time of signing.
-    pub issued_at_ms: u64,
-    /// Makes a gateway without the fleet time accept a stop whatever its own clock.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub confirmation: Option<ConfirmationRequest>,
-    /// The signer's Ed25519 public key, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
-    pub operator_key: [u8; 32],
-    /// The Ed25519 signature, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
-    pub signature: [u8; 64],
-}
-
-/// The operator's signature over a stop and one gateway's time, which shows that the stop is no replay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ConfirmationRequest {
-    /// The `fleet_time_ms` of that gateway's refusal.
-    pub gateway_time_ms: u64,
-    /// Whether `issued_at_ms` is the time of a gateway that holds the command.
-    pub uses_majority_time: bool,
-    /// By the stop's `operator_key`, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
-    pub signature: [u8; 64],
-}
-
-impl ConfirmationRequest {
-    pub fn attach_order(self, order: StopOrder) -> Signed<StopConfirmation> {
-        Signed {
-            value: StopConfirmation {
-                order,
-                gateway_time: FleetTime(self.gateway_time_ms),
-                uses_majority_time: self.uses_majority_time,
-            },
-            signature: Signature::from_bytes(&self.signature),
-        }
-    }
-}
-
-impl From<&Signed<StopOrder>> for StopRequest {
-    fn from(Signed { value, signature }: &Signed<StopOrder>) -> Self {
-        Self {
-            fleet_id: value.fleet_id,
-            sequence: value.state.sequence,
-            is_stopped: value.state.is_stopped,
-            confirmation: None,
-            issued_at_ms: value.issued_at.0,
-            operator_key: value.operator_key.0,
-            signature: signature.to_bytes(),
-        }
-    }
-}
-
-impl From<StopRequest> for Signed<StopOrder> {
-    fn from(request: StopRequest) -> Self {
-        Self {
-            value: StopOrder {
-                fleet_id: request.fleet_id,
-                state: StopState {
-                    sequence: request.sequence,
-                    is_stopped: request.is_stopped,
-                },
-                issued_at: FleetTime(request.issued_at_ms),
-                operator_key: SignerKey(request.operator_key),
-            },
-            signature: Signature::from_bytes(&request.signature),
-        }
-    }
-}
-
 /// Returns the JSON string of a variant without fields.
 pub fn get_variant_name(variant: impl Serialize) -> String {
     let name = serde_json::json!(variant);
@@ -203,17 +117,6 @@ pub struct ActiveSetpoint {
     pub expires_in_ms: u64,
     /// The gateways of its `gateway_mask`, such as `g0`.
     pub gateways: Vec<String>,
-}
-
-/// The stop that is in force.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ActiveStop {
-    /// That of its request.
-    pub sequence: u64,
-    /// The fleet time of signing.
-    pub issued_at_ms: u64,
-    /// Hexadecimal.
-    pub operator_key: String,
 }
 
 /// The constant power that the sites in service could deliver for the whole period, as magnitudes with
@@ -326,8 +229,14 @@ pub struct Status {
     pub holds_command: bool,
     /// The most severe first.
     pub alarms: Vec<Alarm>,
-    /// Null unless the fleet is stopped.
+    /// Whether most sites have used `fleet_time_ms`, or `holds_command` is true.
+    #[serde(default)]
+    pub has_fleet_time: bool,
+    /// The newest stop in force. Null unless the fleet is stopped.
     pub stop: Option<ActiveStop>,
+    /// The stops that a release must name, oldest first.
+    #[serde(default)]
+    pub stops: Vec<ActiveStop>,
     /// Null without an unexpired setpoint.
     pub setpoint: Option<ActiveSetpoint>,
     /// The highest sequence that the gateway has seen, expired or not.

@@ -7,15 +7,14 @@ use super::ClientError;
 use super::gateway_reports::{ClockSample, GatewayReport, GatewayReports};
 use super::receipt::OperatorKeys;
 use nexbridge_api::{
-    Acknowledgement, ConfirmationRequest, Refusal, RefusalCode, SetpointRequest, Status,
-    StopRequest,
+    Acknowledgement, Refusal, RefusalCode, ReleaseRequest, SetpointRequest, Status, StopRequest,
 };
-use nexbridge_commands::StopConfirmation;
 use nexbridge_commands::StopOrder;
 use nexbridge_commands::{CONCURRENCY_WINDOW_MS, SEQUENCE_STRIDE, compute_max_sequence};
+use nexbridge_commands::{OrderId, Release};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{
-    FleetParameters, FleetTime, GatewaySet, Instant, Power, SecretKey, Setpoint, Signed, StopState,
+    FleetParameters, FleetTime, GatewaySet, Instant, Power, SecretKey, Setpoint, Signed,
 };
 use std::ops::Range;
 
@@ -38,11 +37,8 @@ pub(super) struct SignedRequest {
     pub body: Vec<u8>,
     pub sequence: u64,
     pub gateways: GatewaySet,
-    /// By then, the fleet's clock has reached the request's `issued_at_ms`.
+    /// By then, the fleet's clock has reached a setpoint's `issued_at_ms`.
     pub issued_by: Instant,
-    /// Whether a gateway that holds the command has supplied the time.
-    pub uses_majority_time: bool,
-    pub is_confirmed: bool,
 }
 
 /// What another attempt needs in order to overcome a refusal.
@@ -150,95 +146,78 @@ impl Issuer {
     }
 
     /// `given_at_ms` orders a setpoint for which neither `sequence` nor the date can.
-    pub fn sign_command(
+    pub fn sign_setpoint(
         &mut self,
         now: Instant,
         clock: ClockSample,
-        command: Command,
+        (power, expires_at): (Power, Instant),
         sequence: u64,
         given_at_ms: Option<u64>,
     ) -> SignedRequest {
         self.own_sequence = self.own_sequence.max(sequence);
-        // Gateways refuse a release that is dated ahead by less than the error of a slow connection's estimate.
-        let issued_at_us = match command {
-            Command::Release => clock.compute_min_time_us(now),
-            _ => clock.estimate_time_us(now),
+        let setpoint = Setpoint {
+            fleet_id: self.fleet_id,
+            sequence,
+            power,
+            issued_at: FleetTime(clock.estimate_time_us(now) / 1000),
+            lifetime_ms: (expires_at - now)
+                .as_millis()
+                .try_into()
+                .unwrap_or(u32::MAX),
+            gateways: self.get_gateways(),
+            operator_key: self.operator_key,
         };
-        let issued_at = FleetTime(issued_at_us / 1000);
-        let gateways = self.get_gateways();
-        let (path, body) = if let Command::Setpoint { power, expires_at } = command {
-            let setpoint = Setpoint {
-                fleet_id: self.fleet_id,
-                sequence,
-                power,
-                issued_at,
-                lifetime_ms: (expires_at - now)
-                    .as_millis()
-                    .try_into()
-                    .unwrap_or(u32::MAX),
-                gateways,
-                operator_key: self.operator_key,
-            };
-            let request = SetpointRequest {
-                overrides_gateways: self.named_gateways.is_some(),
-                given_at_ms,
-                ..SetpointRequest::from(&Signed::new(setpoint, &self.secret))
-            };
-            ("v1/setpoints", serde_json::to_vec(&request))
-        } else {
-            let order = StopOrder {
-                fleet_id: self.fleet_id,
-                state: StopState {
-                    sequence,
-                    is_stopped: matches!(command, Command::Stop),
-                },
-                issued_at,
-                operator_key: self.operator_key,
-            };
-            let request = StopRequest::from(&Signed::new(order, &self.secret));
-            ("v1/stop", serde_json::to_vec(&request))
+        let request = SetpointRequest {
+            overrides_gateways: self.named_gateways.is_some(),
+            given_at_ms,
+            ..SetpointRequest::from(&Signed::new(setpoint, &self.secret))
         };
         SignedRequest {
-            path,
-            body: body.expect("a request has only numbers and strings"),
-            sequence,
-            gateways,
             issued_by: now + clock.get_uncertainty(),
-            is_confirmed: false,
-            uses_majority_time: self.reports.has_majority(now)
-                && self.reports.find_clock(now) == Some(clock),
+            ..self.encode_request("v1/setpoints", sequence, &request)
         }
     }
 
-    /// Returns the same stop, confirmed for a gateway whose clock has read `gateway_time`, if its date is
-    /// the majority's or the later one. A first attempt has no confirmation, because gateways of version
-    /// 0.2.0 refuse the field.
-    pub fn confirm_stop(
-        &self,
-        stop: &SignedRequest,
-        gateway_time: FleetTime,
-    ) -> Option<SignedRequest> {
-        let mut request: StopRequest = serde_json::from_slice(&stop.body).ok()?;
-        let uses_majority_time = stop.uses_majority_time;
-        let is_date_kept = uses_majority_time || request.issued_at_ms > gateway_time.0;
-        if stop.is_confirmed || !is_date_kept {
-            return None;
-        }
-        let confirmation = StopConfirmation {
-            order: Signed::<StopOrder>::from(request.clone()).value,
-            gateway_time,
-            uses_majority_time,
+    pub fn sign_stop(&self, nonce: u64, wall_time: FleetTime) -> SignedRequest {
+        let stop = StopOrder {
+            fleet_id: self.fleet_id,
+            sequence: nonce,
+            is_stopped: true,
+            issued_at: wall_time,
+            operator_key: self.operator_key,
         };
-        request.confirmation = Some(ConfirmationRequest {
-            gateway_time_ms: gateway_time.0,
-            uses_majority_time,
-            signature: Signed::new(confirmation, &self.secret).signature.to_bytes(),
-        });
-        Some(SignedRequest {
-            body: serde_json::to_vec(&request).ok()?,
-            is_confirmed: true,
-            ..stop.clone()
-        })
+        self.encode_request(
+            "v1/stop",
+            nonce,
+            &StopRequest::from(&Signed::new(stop, &self.secret)),
+        )
+    }
+
+    pub fn sign_release(&mut self, sequence: u64, stop_ids: Vec<OrderId>) -> SignedRequest {
+        self.own_sequence = self.own_sequence.max(sequence);
+        let release = Release {
+            fleet_id: self.fleet_id,
+            sequence,
+            stop_ids,
+            operator_key: self.operator_key,
+        };
+        let request = ReleaseRequest::from(&Signed::new(release, &self.secret));
+        self.encode_request("v1/stop/release", sequence, &request)
+    }
+
+    fn encode_request(
+        &self,
+        path: &'static str,
+        sequence: u64,
+        request: &impl serde::Serialize,
+    ) -> SignedRequest {
+        SignedRequest {
+            path,
+            body: serde_json::to_vec(request).expect("a request has only numbers and strings"),
+            sequence,
+            gateways: self.get_gateways(),
+            issued_by: Instant::default(),
+        }
     }
 
     /// Learns from the reply to a status request that was in flight during `exchange`. Fails for the
@@ -369,18 +348,6 @@ mod tests {
         let mut issuer = Issuer::new(OPERATOR_SECRET, &build_manifest(1).parameters, 1);
         issuer.record_sequence(sequence, given_at_ms, 11_000);
         issuer.is_superseded(10_000_000)
-    }
-
-    #[test]
-    fn release_over_a_slow_connection_is_not_dated_ahead_of_the_refusal() {
-        let mut issuer = Issuer::new(OPERATOR_SECRET, &build_manifest(1).parameters, 1);
-        let now = Instant(900_000);
-        let clock = build_sample(50_000, &(Instant(0)..now));
-        let body = issuer
-            .sign_command(now, clock, Command::Release, 1, None)
-            .body;
-        let request: StopRequest = serde_json::from_slice(&body).unwrap();
-        assert_eq!(request.issued_at_ms, 50_000);
     }
 
     #[test]

@@ -5,6 +5,7 @@ mod gateway_reports;
 mod hold;
 mod issuer;
 mod operator;
+mod orders;
 mod receipt;
 #[cfg(test)]
 mod request_tests;

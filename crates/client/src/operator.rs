@@ -87,6 +87,7 @@ impl<C: Clone> Submission<C> {
             sequence: previous.sequence,
             is_repeated: true,
             was_acknowledged: previous.was_acknowledged || previous.is_acknowledged(),
+            first_sequences: previous.first_sequences,
             ..Receipt::default()
         };
         (self.operator).start_submission(command, self.origin, true, receipt)
@@ -182,6 +183,7 @@ impl<C: Clone> OperatorClient<C> {
         self.start_command(Command::Stop, self.read_clock(), false)
     }
 
+    /// Ends the stops that the answering gateways hold now, and no later one.
     pub fn submit_release(&self) -> Submission<C> {
         self.start_command(Command::Release, self.read_clock(), false)
     }

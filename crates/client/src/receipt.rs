@@ -1,7 +1,8 @@
 //! The gateways' answers to one command, and the outcome that follows from them.
 
 use super::{ClientError, GatewayClient, HoldEnd};
-use nexbridge_api::{Acknowledgement, Refusal, RefusalCode};
+use nexbridge_api::{Acknowledgement, ActiveStop, Refusal, RefusalCode};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -41,6 +42,10 @@ pub struct Receipt {
     pub is_repeated: bool,
     /// Whether this is a renewal of a command that a gateway has acknowledged.
     pub was_acknowledged: bool,
+    /// By gateway index, the sequence of the first acknowledgement of the command or a renewal.
+    pub first_sequences: BTreeMap<usize, u64>,
+    /// The stops that a release names.
+    pub named_stops: Vec<ActiveStop>,
     /// As of the newest reply.
     pub operator_keys: OperatorKeys,
 }
@@ -81,20 +86,28 @@ impl Receipt {
     /// Returns why the setpoint must not be sent again.
     pub(super) fn find_hold_end(&self) -> Option<HoldEnd> {
         let is_accepted = self.was_acknowledged || self.is_acknowledged();
-        // A gateway that is cut off may have missed the release of a stop that preceded the setpoint.
-        let is_stop_current = |refusal: &Refusal| {
-            refusal.highest_sequence > Some(self.sequence)
-                || !is_accepted
-                || (refusal.holds_command != Some(false) && !self.is_delivered())
+        let is_valid = |refusal: &Refusal, code| {
+            refusal.code == code && !self.operator_keys.is_caused_by_removed_key(refusal)
         };
-        let iter_valid_refusals = |code| {
-            (self.iter_refusals(code))
-                .filter(|refusal| !self.operator_keys.is_caused_by_removed_key(refusal))
-        };
-        let is_superseded = iter_valid_refusals(RefusalCode::StaleSequence)
-            .next()
-            .is_some();
-        if iter_valid_refusals(RefusalCode::Stopped).any(is_stop_current) {
+        // A gateway that is cut off may have missed the release of a stop that preceded the setpoint. Its stop is
+        // the later command if it has taken this setpoint or a newer one before.
+        let is_stopped = self.replies.iter().enumerate().any(|(index, reply)| {
+            let Some(Err(ClientError::Refused(refusal))) = reply else {
+                return false;
+            };
+            let first_sequence = self.first_sequences.get(&index).copied();
+            let is_stop_later =
+                refusal.highest_sequence >= first_sequence.or(self.sequence.checked_add(1));
+            is_valid(refusal, RefusalCode::Stopped)
+                && (is_stop_later
+                    || !is_accepted
+                    || (refusal.holds_command != Some(false) && !self.is_delivered()))
+        });
+        let code = RefusalCode::StaleSequence;
+        let is_superseded = self
+            .iter_refusals(code)
+            .any(|refusal| is_valid(refusal, code));
+        if is_stopped {
             Some(HoldEnd::Stopped)
         } else if is_superseded && !self.is_delivered() {
             Some(HoldEnd::Superseded)

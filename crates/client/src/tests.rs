@@ -295,46 +295,48 @@ fn broken_request_has_no_final_outcome_while_a_gateway_would_accept_it() {
 }
 
 #[test]
-fn stop_reaches_a_gateway_with_another_clock_and_sequence() {
+fn every_gateway_gets_the_same_stop_and_each_stop_has_bytes_of_its_own() {
     let runtime = Runtime::new().unwrap();
-    let build_router = |offset_ms: u64| {
-        let highest_sequence = (read_fleet_time_ms() + offset_ms - 10_000) * 1000;
-        let handle_request = async move |Json(request): Json<StopRequest>| {
-            let time_ms = read_fleet_time_ms() + offset_ms;
-            if request.sequence > highest_sequence && request.issued_at_ms.abs_diff(time_ms) < 2_000
-            {
-                return Ok(Json(build_acknowledgement(
-                    request.sequence,
-                    offset_ms == 0,
-                )));
-            }
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            Err(ErrorResponse(Refusal {
-                fleet_time_ms: Some(time_ms),
-                holds_command: Some(offset_ms == 0),
-                ..build_refusal(RefusalCode::StaleTime, highest_sequence)
-            }))
-        };
-        axum::Router::new().route("/v1/stop", post(handle_request))
+    let requests = Arc::new(Mutex::new(Vec::new()));
+    let received = requests.clone();
+    let handle_request = async move |Json(request): Json<StopRequest>| {
+        received.lock().unwrap().push(request.clone());
+        Json(build_acknowledgement(request.sequence, false))
     };
-    let operator = start_routers(&runtime, [0, 60_000].into_iter().map(build_router));
-    let receipt = operator.submit_stop().wait_for_all_replies();
-    assert_eq!(receipt.iter_acknowledgements().count(), 2, "{receipt:?}");
+    let router = axum::Router::new().route("/v1/stop", post(handle_request));
+    let operator = start_routers_with_status(&runtime, [router.clone(), router].into_iter(), false);
+    for _ in 0..2 {
+        let receipt = operator.submit_stop().wait_for_all_replies();
+        assert_eq!(receipt.iter_acknowledgements().count(), 2, "{receipt:?}");
+    }
+    let requests = requests.lock().unwrap();
+    assert_eq!((&requests[0], &requests[2]), (&requests[1], &requests[3]));
+    assert_ne!(requests[0].sequence, requests[2].sequence);
 }
 
 #[test]
 fn stop_at_a_minority_gateway_ends_a_hold_only_if_it_is_newer() {
     let unreachable = Err(ClientError::Unreachable("scripted".into()));
     for majority_reply in [Ok(build_acknowledgement(50, true)), unreachable] {
-        for (stop_sequence, expected_end) in [(10, None), (90, Some(HoldEnd::Stopped))] {
+        // It has missed a release, has a newer command, has taken the setpoint, or has since lost its disk.
+        for (highest_sequence, first_sequence, expected_end) in [
+            (10, None, None),
+            (90, None, Some(HoldEnd::Stopped)),
+            (49, Some(48), Some(HoldEnd::Stopped)),
+            (10, Some(48), None),
+        ] {
             let refusal = ClientError::Refused(Refusal {
                 holds_command: Some(false),
-                ..build_refusal(RefusalCode::Stopped, stop_sequence)
+                ..build_refusal(RefusalCode::Stopped, highest_sequence)
             });
             let receipt = Receipt {
                 sequence: 50,
                 replies: vec![Some(Err(refusal)), Some(majority_reply.clone())],
                 was_acknowledged: true,
+                first_sequences: first_sequence
+                    .map(|sequence| (0, sequence))
+                    .into_iter()
+                    .collect(),
                 ..Receipt::default()
             };
             assert_eq!(receipt.find_hold_end(), expected_end, "{receipt:?}");
@@ -414,7 +416,7 @@ fn command_does_not_overtake_one_that_was_given_while_it_was_in_transit() {
         ErrorResponse(build_refusal(RefusalCode::StaleSequence, newer_sequence))
     });
     let router = axum::Router::new()
-        .route("/v1/stop", refuse_late.clone())
+        .route("/v1/stop/release", refuse_late.clone())
         .route("/v1/setpoints", refuse_late);
     let operator = start_routers(&runtime, [router].into_iter());
     let receipts = [
@@ -431,37 +433,6 @@ fn command_does_not_overtake_one_that_was_given_while_it_was_in_transit() {
         *sequences.lock().unwrap(),
         receipts.map(|receipt| Some(receipt.sequence))
     );
-}
-
-#[test]
-fn stop_is_not_dated_by_the_wrong_clock_of_a_gateway_that_is_cut_off() {
-    let runtime = Runtime::new().unwrap();
-    let requests = Arc::new(Mutex::new(Vec::new()));
-    let received = requests.clone();
-    let handle_request = async move |Json(request): Json<StopRequest>| {
-        received.lock().unwrap().push(request.clone());
-        let fast_time_ms = read_fleet_time_ms() + 3_600_000;
-        if request.confirmation.is_some() || request.issued_at_ms + 60_000 > fast_time_ms {
-            return Ok(Json(build_acknowledgement(request.sequence, false)));
-        }
-        Err(ErrorResponse(Refusal {
-            fleet_time_ms: Some(fast_time_ms),
-            holds_command: Some(false),
-            ..build_refusal(RefusalCode::StaleTime, 0)
-        }))
-    };
-    let router = axum::Router::new().route("/v1/stop", post(handle_request));
-    let submit_stop = |holds_command| {
-        let operator =
-            start_routers_with_status(&runtime, [router.clone()].into_iter(), holds_command);
-        operator.submit_stop().wait_for_all_replies();
-        std::mem::take(&mut *requests.lock().unwrap())
-    };
-    let attempts = submit_stop(true);
-    assert_eq!(attempts.len(), 2);
-    assert_eq!(attempts[0].signature, attempts[1].signature);
-    let wall_time_ms = nexbridge_node::read_wall_clock(None).0;
-    assert!(submit_stop(false)[0].issued_at_ms >= wall_time_ms);
 }
 
 #[test]
@@ -535,20 +506,16 @@ fn command_after_a_very_slow_status_reply_outranks_no_command_that_the_reply_omi
         power: Power(3),
         expires_at: read_clock() + LIFETIME,
     };
-    for (command, delay_ms) in [
-        (setpoint, 1_600),
-        (setpoint, 2_400),
-        (Command::Release, 400),
-    ] {
+    for delay_ms in [1_600, 2_400] {
         let (operator, _) = start_gateways(&runtime, &[ACCEPT]);
         let (given_at, highest_sequence) = receive_slow_status(&operator, 3_600_000, delay_ms);
         let receipt = operator
-            .start_command(command, given_at, false)
+            .start_command(setpoint, given_at, false)
             .get_receipt();
         assert_eq!(
             receipt.sequence - highest_sequence,
             SEQUENCE_STRIDE,
-            "{command:?}"
+            "{delay_ms} ms"
         );
     }
 }

@@ -1,22 +1,21 @@
-//! The task that sends one command or renewal to all gateways, and signs it again after a refusal.
+//! The task that sends one command or renewal to all gateways, and signs a setpoint again after a refusal.
 
 use super::environment::{COMMAND_TIMEOUT, Environment};
 use super::issuer::{
     CONCURRENCY_WINDOW_US, Command, Correction, Issuer, SignedRequest, advance_sequence,
-    build_sample, compute_next_sequence,
+    compute_next_sequence,
 };
 use super::{ClientError, Outcome, Receipt};
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use nexbridge_api::{Acknowledgement, RefusalCode, Status};
+use nexbridge_api::{Acknowledgement, Status};
 use nexbridge_commands::{MAX_COMMAND_AGE, MAX_LIFETIME};
-use nexbridge_types::{FleetTime, Instant};
+use nexbridge_types::Instant;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 
-/// How long a command waits for the majority's clock if it has another one. A stop has the wall clock.
+/// How long a setpoint waits for the majority's clock if it has another one.
 const MAJORITY_CLOCK_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_RETRY_COUNT: u32 = 6;
 const RATE_LIMIT_DELAY: Duration = Duration::from_millis(10);
@@ -53,7 +52,7 @@ impl Transmitter {
 
     /// Each reply comes with its gateway's index. The requests outlive the receiver, which keeps their
     /// connections in the pool.
-    fn request_all_statuses(&self) -> mpsc::Receiver<(usize, Result<Status, ClientError>)> {
+    pub fn request_all_statuses(&self) -> mpsc::Receiver<(usize, Result<Status, ClientError>)> {
         let gateway_count = self.environment.get_gateway_count();
         let (sender, receiver) = mpsc::channel(gateway_count);
         for index in 0..gateway_count {
@@ -78,7 +77,7 @@ impl Transmitter {
 
     /// A gateway may close an idle connection while a request is on its way, so a broken request is
     /// repeated once. Repeating is harmless.
-    async fn post_request(
+    pub async fn post_request(
         &self,
         gateway_index: usize,
         request: &SignedRequest,
@@ -125,12 +124,16 @@ pub(super) struct Transmission {
 impl Transmission {
     /// Signs at once if the fleet time is known, so that the commands of a burst keep their order.
     pub fn spawn_task(self) {
-        let request = self.sign_attempt(None).ok();
         let environment = self.transmitter.environment.clone();
-        environment.spawn_task(Box::pin(self.run(request)));
+        if matches!(self.command, Command::Setpoint { .. }) {
+            let request = self.sign_attempt(None).ok();
+            environment.spawn_task(Box::pin(self.send_setpoint(request)));
+        } else {
+            environment.spawn_task(Box::pin(self.send_order()));
+        }
     }
 
-    async fn run(mut self, request: Option<SignedRequest>) {
+    async fn send_setpoint(mut self, request: Option<SignedRequest>) {
         let request = match request {
             Some(request) => Ok(request),
             None => {
@@ -138,11 +141,9 @@ impl Transmission {
                 self.sign_attempt(None)
             }
         };
-        let issued_by = match (request, self.command) {
-            (Ok(request), Command::Stop) => Some(self.send_stop(request).await),
-            (Err(_), Command::Stop) => Some(self.send_stop(self.sign_by_wall_clock()).await),
-            (Ok(request), _) => Some(self.send_with_retries(request).await),
-            (Err(reason), _) => {
+        let issued_by = match request {
+            Ok(request) => Some(self.send_with_retries(request).await),
+            Err(reason) => {
                 self.receipts.send_modify(|receipt| {
                     for reply in &mut receipt.replies {
                         reply.get_or_insert(Err(ClientError::NotSent(reason)));
@@ -172,7 +173,7 @@ impl Transmission {
         let mut replies = self.transmitter.request_all_statuses();
         let mut errors = vec![None; environment.get_gateway_count()];
         let mut timer = environment.start_timer(MAJORITY_CLOCK_TIMEOUT);
-        let mut has_clock = matches!(self.command, Command::Stop);
+        let mut has_clock = false;
         loop {
             let reply = tokio::select! {
                 biased;
@@ -211,20 +212,18 @@ impl Transmission {
             (issuer.reports.find_clock(now)?).compute_min_time_us(self.origin.given_at);
         let receipt = self.receipts.borrow();
         let sequence = issuer.number_delayed_command(given_at_us);
-        (matches!(self.command, Command::Setpoint { .. })
-            && self.origin.number == issuer.command_count
+        (self.origin.number == issuer.command_count
             && !receipt.was_acknowledged
             && sequence > receipt.sequence.max(given_at_us + CONCURRENCY_WINDOW_US))
         .then_some(sequence)
     }
 
-    /// Fails with the reason if the command must not be signed any more. Only a release supersedes a stop.
+    /// Fails with the reason if the command must not be signed any more.
     fn check_current(&self, now: Instant, issuer: &Issuer) -> Result<(), &'static str> {
         match self.command {
             Command::Setpoint { expires_at, .. } if now >= expires_at => {
                 Err("the setpoint has expired")
             }
-            Command::Stop => Ok(()),
             _ if self.is_renewal || self.origin.number == issuer.command_count => Ok(()),
             _ => Err("a later command has replaced it"),
         }
@@ -236,27 +235,21 @@ impl Transmission {
         let now = self.transmitter.read_clock();
         self.check_current(now, &issuer)?;
         let clock = (issuer.reports.find_clock(now)).ok_or("the fleet time is unknown")?;
-        // Outside the majority, a gateway's clock may be slow, and an older release would end the stop.
-        if matches!(self.command, Command::Stop)
-            && !issuer.reports.has_majority(now)
-            && clock.estimate_time_us(now) / 1000 < self.transmitter.environment.read_wall_clock().0
-        {
-            return Err("the fleet time is unknown");
-        }
-        // Only a stop may outrank a command that was given after it.
-        let given_at_us = match self.command {
-            Command::Stop => clock.estimate_time_us(self.origin.given_at),
-            _ => clock.compute_min_time_us(self.origin.given_at),
+        let Command::Setpoint {
+            power,
+            mut expires_at,
+        } = self.command
+        else {
+            panic!("{:?} is signed only once", self.command);
         };
+        let given_at_us = clock.compute_min_time_us(self.origin.given_at);
         let previous_sequence = self.receipts.borrow().sequence;
         let (may_overtake, now_us) = (self.may_overtake(now, &issuer), clock.estimate_time_us(now));
         let has_sequence_lead = issuer.get_highest_sequence() > now_us + CONCURRENCY_WINDOW_US;
         // While sequences are ahead, gateways order setpoints by their dates. A setpoint with a new sequence
         // therefore has the date of its command, unless it would arrive older than `MAX_COMMAND_AGE`.
-        let is_backdated = matches!(self.command, Command::Setpoint { .. })
-            && has_sequence_lead
-            && may_overtake
-            && (previous_sequence == 0 || loss_count.is_some());
+        let is_backdated =
+            has_sequence_lead && may_overtake && (previous_sequence == 0 || loss_count.is_some());
         let window = Duration::from_micros(CONCURRENCY_WINDOW_US);
         let issued_at = if is_backdated {
             let margin = clock.get_uncertainty() + window;
@@ -264,11 +257,7 @@ impl Transmission {
         } else {
             now
         };
-        let is_dated_late = match self.command {
-            Command::Setpoint { .. } => issued_at > self.origin.given_at,
-            Command::Release => issued_at > self.origin.given_at + window,
-            Command::Stop => false,
-        };
+        let is_dated_late = issued_at > self.origin.given_at;
         let overtake = |loss_count| match issuer.get_highest_sequence() {
             highest if has_sequence_lead && is_dated_late => compute_next_sequence(highest),
             highest => self.advance_sequence(highest, loss_count),
@@ -292,34 +281,19 @@ impl Transmission {
                 .unwrap_or(previous_sequence.saturating_add(1)),
         };
         (self.receipts).send_modify(|receipt| receipt.sequence = sequence);
-        let mut command = self.command;
-        if let (Command::Setpoint { expires_at, .. }, true) = (&mut command, is_backdated) {
-            *expires_at = (*expires_at).min(issued_at + MAX_LIFETIME);
+        if is_backdated {
+            expires_at = expires_at.min(issued_at + MAX_LIFETIME);
         }
         let is_delayed = has_sequence_lead
             && issued_at > self.origin.given_at + window
             && !self.receipts.borrow().was_acknowledged;
         let given_at_ms = is_delayed.then_some(given_at_us / 1000);
-        Ok(issuer.sign_command(issued_at, clock, command, sequence, given_at_ms))
+        Ok(issuer.sign_setpoint(issued_at, clock, (power, expires_at), sequence, given_at_ms))
     }
 
     fn advance_sequence(&self, sequence: u64, loss_count: u32) -> u64 {
         let random_number = self.transmitter.environment.draw_random_number();
         advance_sequence(sequence, loss_count, random_number)
-    }
-
-    fn sign_by_wall_clock(&self) -> SignedRequest {
-        let now = self.transmitter.read_clock();
-        let clock = build_sample(
-            self.transmitter.environment.read_wall_clock().0,
-            &(now..now),
-        );
-        let mut issuer = self.transmitter.lock_issuer();
-        let sequence = self
-            .advance_sequence(issuer.get_highest_sequence(), 0)
-            .max(clock.estimate_time_us(self.origin.given_at));
-        (self.receipts).send_modify(|receipt| receipt.sequence = sequence);
-        issuer.sign_command(now, clock, self.command, sequence, None)
     }
 
     /// Returns the `issued_by` of the last attempt.
@@ -381,7 +355,6 @@ impl Transmission {
                 && (correction != Correction::RaiseSequence
                     || self.may_overtake(now, &issuer)
                     || self.renumber_delayed_setpoint(now, &issuer).is_some())
-                && !(matches!(self.command, Command::Release) && self.is_superseded(now, &issuer))
             {
                 return Some(correction);
             }
@@ -389,89 +362,22 @@ impl Transmission {
         None
     }
 
-    /// Each component of a partitioned mesh needs the stop, and has its own clock and sequence. The stop is
-    /// therefore corrected for each gateway separately. Returns the latest `issued_by`.
-    async fn send_stop(&self, request: SignedRequest) -> Instant {
-        let send_to_gateway = async |index| {
-            let mut request = request.clone();
-            for retry_count in 0.. {
-                let sent_at = self.transmitter.read_clock();
-                let (reply, _) = self.transmitter.post_request(index, &request).await;
-                if retry_count < MAX_RETRY_COUNT
-                    && let Some(corrected) =
-                        self.correct_stop(&request, sent_at, &reply, retry_count)
-                {
-                    request = corrected;
-                } else {
-                    self.record_reply(index, reply);
-                    break;
-                }
-            }
-            request.issued_by
-        };
-        let times =
-            join_all((0..self.transmitter.environment.get_gateway_count()).map(send_to_gateway))
-                .await;
-        times.into_iter().fold(request.issued_by, Instant::max)
-    }
-
-    fn correct_stop(
-        &self,
-        request: &SignedRequest,
-        sent_at: Instant,
-        reply: &Result<Acknowledgement, ClientError>,
-        retry_count: u32,
-    ) -> Option<SignedRequest> {
-        let Err(ClientError::Refused(refusal)) = reply else {
-            return None;
-        };
-        let now = self.transmitter.read_clock();
-        // Once the majority has the stop, a higher sequence there may be that of its release.
-        let is_delivered =
-            refusal.holds_command == Some(true) && self.receipts.borrow().is_delivered();
-        // A gateway with the fleet time ignores a confirmation, which must not use up the last attempt.
-        let is_late = now - self.origin.given_at >= MAJORITY_CLOCK_TIMEOUT + COMMAND_TIMEOUT
-            && !request.is_confirmed;
-        if !matches!(
-            refusal.code,
-            RefusalCode::StaleSequence | RefusalCode::StaleTime
-        ) || is_late
-            || is_delivered
-        {
-            return None;
-        }
-        // A copy with the time of a cut-off gateway's fast clock would outrank the stop's release.
-        if (refusal.code, refusal.holds_command) == (RefusalCode::StaleTime, Some(false))
-            && let Some(confirmed) = (self.transmitter.lock_issuer())
-                .confirm_stop(request, FleetTime(refusal.fleet_time_ms?))
-        {
-            return Some(confirmed);
-        }
-        let clock = build_sample(refusal.fleet_time_ms?, &(sent_at..now));
-        let sequence = self
-            .advance_sequence(refusal.highest_sequence?, retry_count)
-            .max(clock.estimate_time_us(self.origin.given_at));
-        Some((self.transmitter.lock_issuer()).sign_command(
-            now,
-            clock,
-            Command::Stop,
-            sequence,
-            None,
-        ))
-    }
-
-    fn record_reply(&self, gateway_index: usize, reply: Result<Acknowledgement, ClientError>) {
-        if reply.is_ok() {
+    pub fn record_reply(&self, gateway_index: usize, reply: Result<Acknowledgement, ClientError>) {
+        // The gateways refuse the renewals that a release has voided.
+        if reply.is_ok() && !matches!(self.command, Command::Release) {
             self.end_earlier_holds();
         }
         let operator_keys = self.transmitter.lock_issuer().operator_keys.clone();
         self.receipts.send_modify(|receipt| {
+            if let Ok(acknowledgement) = &reply {
+                (receipt.first_sequences.entry(gateway_index)).or_insert(acknowledgement.sequence);
+            }
             receipt.replies[gateway_index] = Some(reply);
             receipt.operator_keys = operator_keys;
         });
     }
 
-    fn end_earlier_holds(&self) {
+    pub fn end_earlier_holds(&self) {
         let mut issuer = self.transmitter.lock_issuer();
         issuer.oldest_held_command = issuer.oldest_held_command.max(self.origin.number);
     }

@@ -6,7 +6,7 @@
 
 use crate::{
     CONCURRENCY_WINDOW_MS, MAX_COMMAND_AGE, MAX_LIFETIME, Refusal, RefusalCode, SEQUENCE_STRIDE,
-    StopOrder, compute_max_sequence,
+    compute_max_sequence,
 };
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::units::format_quantity;
@@ -15,8 +15,6 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const MAX_FUTURE_MS: u64 = 5_000;
-/// A release that is dated ahead would end a stop that a cut-off gateway accepts meanwhile.
-const MAX_RELEASE_LEAD_MS: u64 = 300;
 /// A smaller excess is a command for everything that the fleet has. A larger one is a wrong unit.
 const MAX_RATING_MULTIPLE: i64 = 10;
 /// Every accepted setpoint floods the mesh, so the rate is limited to 100 a second.
@@ -25,7 +23,7 @@ const BURST_COUNT: u32 = 100;
 /// The limit on `sequence` is twice the fleet time in nanoseconds. It grows, so that no accepted
 /// sequence can block the fleet for good.
 const MAX_SEQUENCE_PER_MS: u64 = 2_000_000;
-/// The least such limit, so that a fleet time near 1970 cannot keep out a stop from a correct clock.
+/// The least such limit, so that a fleet time near 1970 still admits the successors of a correct clock's sequences.
 const MIN_SEQUENCE_LIMIT: u64 = 1 << 61;
 
 /// The highest sequence of a setpoint, and the key that signed it.
@@ -57,8 +55,6 @@ pub struct Admission {
     /// The watermark as of when the gateway last held the command.
     pub confirmed_watermark: Option<Watermark>,
     pub stop: StopState,
-    /// The `issued_at` of the stop in force.
-    pub stopped_at: Option<FleetTime>,
     /// The highest sequence, and when its command was given. Renewals keep that time.
     newest_command: (u64, Option<FleetTime>),
     started_at: Instant,
@@ -81,7 +77,6 @@ impl Admission {
             watermark,
             confirmed_watermark,
             stop: StopState::default(),
-            stopped_at: None,
             newest_command: (0, None),
             started_at: now,
             next_arrival: now,
@@ -96,7 +91,7 @@ impl Admission {
         })
     }
 
-    /// Of setpoints and stop orders.
+    /// Of setpoints and releases.
     pub fn get_highest_sequence(&self) -> u64 {
         self.get_setpoint_sequence().max(self.stop.sequence)
     }
@@ -134,7 +129,7 @@ impl Admission {
 
     /// Takes a reading `time` of the fleet clock that replaces `previous_time`. A command that would be dated
     /// after `time` has the date of the previous clock, and keeps its age. A slow clock may have limited
-    /// the date of a stop order, which is therefore recorded again after a step forward.
+    /// the date of a release, which is therefore recorded again after a step forward.
     pub fn apply_time_step(&mut self, previous_time: FleetTime, time: FleetTime) {
         if time.0.saturating_sub(previous_time.0) > CONCURRENCY_WINDOW_MS
             && self.newest_command.0 == self.stop.sequence
@@ -175,7 +170,7 @@ impl Admission {
             .filter(|watermark| is_revoked(watermark))
         {
             let time_us = time.0.saturating_mul(1000);
-            // After a stop order with a lead, every hold has one.
+            // After a release with a lead, every hold has one.
             let max_sequence = if self.stop.sequence > time_us {
                 compute_max_sequence(time, self.stop.sequence)
             } else {
@@ -266,37 +261,15 @@ impl Admission {
         (self.check_freshness(setpoint.sequence, is_newest, setpoint.issued_at, now, time)).is_ok()
     }
 
-    /// Checks an order whose signature is valid. Neither the setpoints' sequence nor their rate can
-    /// keep a stop out. A release must follow every setpoint, so that it revives none.
-    pub fn admit_stop_order(
-        &self,
-        order: &StopOrder,
-        now: Instant,
-        time: FleetTime,
-    ) -> Result<(), Refusal> {
-        let state = order.state;
-        let is_newer = state >= self.stop
-            && (state.is_stopped || state.sequence > self.get_setpoint_sequence());
-        if state.is_stopped {
-            return self.check_freshness(state.sequence, is_newer, order.issued_at, now, time);
-        }
-        // A release must not be dated before the stop that it ends, even if that stop's time was wrong.
-        let earliest = self.stopped_at.unwrap_or_default();
-        let time = time.max(earliest);
-        self.check_freshness(state.sequence, is_newer, order.issued_at, now, time)?;
-        let (issued_at_ms, latest_ms) = (order.issued_at.0, time.0 + MAX_RELEASE_LEAD_MS);
-        if (earliest.0..=latest_ms).contains(&issued_at_ms) {
+    /// The release of a stop must follow every setpoint, so that it revives none.
+    pub fn admit_release(&self, sequence: u64) -> Result<(), Refusal> {
+        let setpoint_sequence = self.get_setpoint_sequence();
+        if !self.stop.is_stopped || sequence.max(self.stop.sequence) > setpoint_sequence {
             return Ok(());
         }
-        let message = format!(
-            "issued_at_ms of a release is {issued_at_ms}, expected the stop's {} to {latest_ms}",
-            earliest.0
-        );
-        Err(Refusal {
-            highest_sequence: Some(self.get_highest_sequence()),
-            fleet_time_ms: Some(time.0),
-            ..Refusal::new(RefusalCode::StaleTime, message)
-        })
+        let message =
+            format!("sequence {sequence} does not exceed that of a setpoint, {setpoint_sequence}");
+        Err(Refusal::new(RefusalCode::StaleSequence, message))
     }
 
     /// Its refusals carry what the client needs to sign again.
@@ -403,61 +376,25 @@ mod tests {
     }
 
     #[test]
-    fn stop_outranks_every_setpoint_and_a_release_must_follow_them() {
+    fn stop_refuses_every_setpoint_and_its_release_must_follow_them() {
         let parameters = build_manifest(0).parameters;
         let mut admission = Admission::new(None, Instant(0));
         admission.update_watermark(Some(&build_setpoint(9, 0)), &parameters, TIME);
-        for (sequence, is_stopped, is_accepted, setpoint_refusal) in [
-            (3, true, true, Some(RefusalCode::Stopped)),
-            (9, false, false, Some(RefusalCode::Stopped)),
-            (10, false, true, None),
-            (9, true, false, None),
-            (30, false, true, Some(RefusalCode::StaleSequence)),
+        admission.stop.is_stopped = true;
+        assert_eq!(
+            [9, 10].map(|sequence| admission.admit_release(sequence).is_ok()),
+            [false, true]
+        );
+        for (sequence, is_stopped, expected) in [
+            (0, true, Some(RefusalCode::Stopped)),
+            (10, false, None),
+            (30, false, Some(RefusalCode::StaleSequence)),
         ] {
-            let order = StopOrder {
-                fleet_id: parameters.fleet_id,
-                state: StopState {
-                    sequence,
-                    is_stopped,
-                },
-                issued_at: TIME,
-                operator_key: parameters.operator_keys[0],
+            admission.stop = StopState {
+                sequence,
+                is_stopped,
             };
-            let outcome = admission.admit_stop_order(&order, Instant(0), TIME);
-            assert_eq!(outcome.is_ok(), is_accepted, "{:?}", order.state);
-            if is_accepted {
-                admission.stop = order.state;
-            }
-            assert_eq!(
-                find_refusal(&mut admission, 0, 20, TIME.0),
-                setpoint_refusal
-            );
-        }
-    }
-
-    #[test]
-    fn stop_passes_at_any_fleet_time_and_a_release_is_dated_between_the_stop_and_now() {
-        let mut admission = Admission::new(None, Instant(0));
-        for (stopped_at_ms, is_stopped, issued_at_ms, expected_correction) in [
-            (0, true, TIME.0, None),
-            (TIME.0 - 5, false, TIME.0 - 6, Some(TIME.0)),
-            (TIME.0 - 5, false, TIME.0 + 301, Some(TIME.0)),
-            (TIME.0 * 2, false, TIME.0, Some(TIME.0 * 2)),
-            (TIME.0 * 2, false, TIME.0 * 2, None),
-        ] {
-            admission.stopped_at = Some(FleetTime(stopped_at_ms));
-            let order = StopOrder {
-                fleet_id: [0; 16],
-                state: StopState {
-                    sequence: 1_800_000_000_000_000,
-                    is_stopped,
-                },
-                issued_at: FleetTime(issued_at_ms),
-                operator_key: SignerKey::default(),
-            };
-            let outcome = admission.admit_stop_order(&order, Instant(9_000_000), TIME);
-            let correction = outcome.err().map(|refusal| refusal.fleet_time_ms.unwrap());
-            assert_eq!(correction, expected_correction, "{order:?}");
+            assert_eq!(find_refusal(&mut admission, 0, 20, TIME.0), expected);
         }
     }
 

@@ -15,6 +15,7 @@ pub use limits::{
 };
 pub use response::{Acknowledgement, Refusal, RefusalCode};
 pub use stop::{
-    Countersigner, StopConfirmation, StopOrder, StopService, StoredOrders, UnconfirmedOrder,
+    HeldStop, MAX_STOP_COUNT, OrderId, Release, StopOrder, StopService, StopSummary, StoredOrders,
+    UnconfirmedOrder,
 };
-pub use submission::SubmissionContext;
+pub use submission::{AcceptedOrder, SubmissionContext};

@@ -1,8 +1,8 @@
 //! What an operator's request must satisfy beyond its signed fields' validity, and what the answer may claim.
 
 use crate::{
-    Acknowledgement, Admission, MAX_COMMAND_AGE, Refusal, RefusalCode, SEQUENCE_STRIDE, StopOrder,
-    compute_max_sequence,
+    Acknowledgement, Admission, MAX_STOP_COUNT, OrderId, Refusal, RefusalCode, Release,
+    SEQUENCE_STRIDE, StopOrder, StopService, StopSummary, UnconfirmedOrder, compute_max_sequence,
 };
 use nexbridge_protocol::Node;
 use nexbridge_types::keys::SignerKey;
@@ -11,8 +11,14 @@ use nexbridge_types::{
 };
 use std::time::Duration;
 
-/// The start of the year 2200. It bounds the date, and so the sequence, of a stop that no clock can check.
-const MAX_STOP_TIME: FleetTime = FleetTime(7_258_118_400_000);
+/// A request that a gateway has taken, and whose delivery is open.
+#[derive(Clone, Copy)]
+pub enum AcceptedOrder {
+    Stop(OrderId),
+    Release(OrderId),
+    /// It names no stop, so it is neither stored nor forwarded, and ends no setpoint.
+    EmptyRelease,
+}
 
 /// What a gateway knows at `now`, against which it judges a request.
 pub struct SubmissionContext<'a> {
@@ -23,7 +29,9 @@ pub struct SubmissionContext<'a> {
     pub id: NodeId,
     pub parameters: &'a FleetParameters,
     pub admission: &'a Admission,
-    pub stop_order: Option<&'a StopOrder>,
+    pub stops: &'a StopSummary,
+    /// Whether most sites have used `time`, or the gateway holds the command.
+    pub has_fleet_time: bool,
     /// The newest round, while its figures are fresh.
     pub fresh_report: Option<&'a RoundReport>,
     /// The time since the newest round started.
@@ -45,10 +53,55 @@ impl SubmissionContext<'_> {
         self.check_setpoint_order(setpoint.sequence, setpoint.gateways)
     }
 
-    /// For a setpoint or a release. A stop is accepted from any clock.
+    /// Neither a clock, nor the setpoints' sequence, nor their rate can keep a stop out.
+    pub fn check_stop(&self, stop: &StopOrder) -> Result<(), Refusal> {
+        let (stops, id) = (&self.stops.stops, OrderId::from_order(stop));
+        if self.stops.state.is_stopped
+            && stops.len() >= MAX_STOP_COUNT
+            && stops.iter().all(|held| held.id != id)
+        {
+            let message = format!(
+                "the fleet is stopped, and this gateway holds the limit of {MAX_STOP_COUNT} stops"
+            );
+            return Err(Refusal::new(RefusalCode::Stopped, message));
+        }
+        Ok(())
+    }
+
+    /// A sequence from an unchecked clock could void the setpoints that follow the release.
+    pub fn check_release(&self, release: &Release) -> Result<(), Refusal> {
+        let time = if self.has_fleet_time {
+            self.time
+        } else {
+            FleetTime(0)
+        };
+        self.check_lead_over(time, release.sequence)?;
+        self.admission.admit_release(release.sequence)
+    }
+
+    pub fn check_order_delivery(
+        &self,
+        service: &StopService,
+        order: AcceptedOrder,
+    ) -> Result<(), UnconfirmedOrder> {
+        match order {
+            AcceptedOrder::Stop(id) => service.check_stop_delivery(id),
+            AcceptedOrder::Release(id) => service.check_release_delivery(id),
+            AcceptedOrder::EmptyRelease if !service.get_summary().stops.is_empty() => {
+                Err(UnconfirmedOrder::OtherStop)
+            }
+            AcceptedOrder::EmptyRelease if self.has_quorum(self.parameters.gateways) => Ok(()),
+            AcceptedOrder::EmptyRelease => Err(UnconfirmedOrder::NoMajority),
+        }
+    }
+
     pub fn check_sequence_lead(&self, sequence: u64) -> Result<(), Refusal> {
+        self.check_lead_over(self.time, sequence)
+    }
+
+    fn check_lead_over(&self, time: FleetTime, sequence: u64) -> Result<(), Refusal> {
         let highest_sequence = self.admission.get_highest_sequence();
-        let max_sequence = compute_max_sequence(self.time, highest_sequence);
+        let max_sequence = compute_max_sequence(time, highest_sequence);
         if sequence <= max_sequence {
             return Ok(());
         }
@@ -87,34 +140,6 @@ impl SubmissionContext<'_> {
             .is_some_and(|report| report.gateways.is_majority_of(voters))
     }
 
-    /// Returns the time against which the `issued_at` of `order` is checked.
-    pub fn select_reference_time(
-        &self,
-        node: &Node,
-        order: &StopOrder,
-        confirmed_at: Option<FleetTime>,
-    ) -> Result<FleetTime, Refusal> {
-        let (time, report) = (self.time, self.fresh_report);
-        if node.has_established_time() || report.is_some_and(|report| report.holds_command) {
-            return Ok(time);
-        }
-        if order.state.is_stopped {
-            let max_age_ms = MAX_COMMAND_AGE.as_millis() as u64;
-            let is_confirmed = confirmed_at.is_some_and(|at| at.0.abs_diff(time.0) <= max_age_ms);
-            return Ok(if is_confirmed {
-                order.issued_at.min(MAX_STOP_TIME)
-            } else {
-                time
-            });
-        }
-        // With the date of its stop, a release ends no later stop, however wrong the clock is.
-        let has_sites = report.is_some_and(|report| report.site_count > 0);
-        self.admission.stopped_at.filter(|_| has_sites).ok_or_else(|| {
-            let message = "this gateway has no fleet time since its machine started, and is not stopped or reaches no site";
-            Refusal::new(RefusalCode::Unavailable, message)
-        })
-    }
-
     /// Two components can each have a majority of different sets, so a client that has missed a revision
     /// must not choose the set by accident.
     pub fn check_gateways(&self, gateways: GatewaySet, is_override: bool) -> Result<(), Refusal> {
@@ -145,12 +170,12 @@ impl SubmissionContext<'_> {
     }
 
     fn find_superseding_key(&self) -> Option<SignerKey> {
-        let highest_sequence = self.admission.get_highest_sequence();
-        match self.stop_order {
-            Some(order) if order.state.is_stopped || order.state.sequence == highest_sequence => {
-                Some(order.operator_key)
+        match self.stops.find_newest_stop() {
+            Some(stop) => Some(stop.operator_key),
+            None if self.stops.state.sequence == self.admission.get_highest_sequence() => {
+                self.stops.release_key
             }
-            _ => self.admission.watermark?.get_operator_key(),
+            None => self.admission.watermark?.get_operator_key(),
         }
     }
 

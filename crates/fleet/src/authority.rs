@@ -9,7 +9,6 @@ use nexbridge_types::manifest::RevisionRecord;
 use nexbridge_types::{FleetTime, Manifest, NodeId, SecretKey, Signed};
 use rayon::prelude::*;
 use std::fs::File;
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -128,26 +127,6 @@ impl Authority {
         update.apply_to_manifest(&mut self.manifest);
         self.save_manifest()?;
         Ok(update)
-    }
-
-    /// Whether a revision after `published_revision` removes an operator key, and is dated outside `times`.
-    /// Nodes judge the stop orders of that key by that date.
-    pub fn has_misdated_key_removal(
-        &self,
-        published_revision: u64,
-        times: RangeInclusive<FleetTime>,
-    ) -> Result<bool> {
-        let is_misdated = |revision: &u64| {
-            (self.manifest.find_publication_time(*revision))
-                .is_some_and(|time| !times.contains(&time))
-        };
-        for revision in (published_revision + 1..=self.log.revision).filter(is_misdated) {
-            let update = self.log.verify_update(&self.log.read_update(revision)?)?;
-            if (update.body).is_some_and(|body| !body.removed_operator_keys.is_empty()) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     fn save_manifest(&self) -> Result<()> {

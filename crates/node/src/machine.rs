@@ -23,10 +23,6 @@ pub(crate) struct LocalMachine {
     setpoint_file: StateFile<Signed<Setpoint>>,
     offset_path: Option<PathBuf>,
     boot_id: u64,
-    /// Whether an earlier process has had the fleet time with this data directory.
-    pub has_run_before: bool,
-    /// Whether one has had a time that most sites had used.
-    pub had_established_time: bool,
 }
 
 impl LocalMachine {
@@ -54,9 +50,6 @@ impl LocalMachine {
             limits,
             setpoint_file,
             offset_path,
-            has_run_before: saved_clock.is_some(),
-            had_established_time: saved_clock
-                .is_some_and(|saved| saved.get_established().is_some()),
             // With a random id, every start counts as a boot.
             boot_id: read_boot_id().map_or_else(getrandom::u64, Ok)?,
         })

@@ -8,11 +8,10 @@ use crate::service_manager::ServiceManager;
 use crate::signals::list_termination_signals;
 use crate::socket::MeshSocket;
 use crate::stop::StopHandle;
-use crate::{EventLoop, Machine, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
+use crate::{EventLoop, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use nexbridge_battery::{BatteryDriver, BlockingDriver, ChargeOffset, DeviceStatus, DriverOptions};
-use nexbridge_commands::Countersigner;
 use nexbridge_protocol::{EventLog, Node};
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, NodeManifest, SecretKey, Service};
@@ -65,8 +64,6 @@ pub struct Runtime {
     signals: Signals,
     handle: RuntimeHandle,
     stop_handle: StopHandle,
-    /// `None` at a site.
-    gateway_secret: Option<SecretKey>,
     jobs: Receiver<Job>,
     listener_handler: Box<dyn FnMut()>,
     drain_handler: Option<Box<dyn FnOnce()>>,
@@ -102,12 +99,8 @@ impl Runtime {
             controller.get_device_mut().set_profile(profile);
         }
         let mut machine = LocalMachine::open(&mut node, &data_directory, clock_offset_path)?;
-        let countersigner = is_gateway.then(|| Countersigner {
-            secret: secret.clone(),
-            has_run_before: machine.has_run_before,
-            had_established_time: machine.had_established_time,
-        });
-        let stop_handle = StopHandle::open(&data_directory, parameters, countersigner);
+        let stop_handle =
+            StopHandle::open(&data_directory, &parameters, is_gateway.then_some(secret));
         services.push(Box::new(stop_handle.clone()));
         let event_loop = EventLoop::start(now, node, &mut machine);
         let poll = Poll::new()?;
@@ -133,7 +126,6 @@ impl Runtime {
             signals,
             handle,
             stop_handle,
-            gateway_secret: is_gateway.then_some(secret),
             jobs,
             listener_handler: Box::new(|| {}),
             drain_handler: None,
@@ -302,16 +294,6 @@ impl Runtime {
         if is_woken {
             self.jobs.try_iter().for_each(|job| job(node, now));
             self.event_loop.wake_services(now);
-        }
-        if let Some(secret) = &self.gateway_secret {
-            let node = &self.event_loop.node;
-            let time = (node.get_fleet_time(now)).filter(|_| node.has_established_time());
-            let read_clocks = || self.machine.read_clocks();
-            if (self.stop_handle)
-                .with_service(|service| service.date_stop(time, secret, read_clocks))
-            {
-                self.event_loop.wake_services(now);
-            }
         }
         if let Some(battery) = &mut self.battery {
             battery.set_nameplate(self.event_loop.node.get_manifest().member.nameplate);

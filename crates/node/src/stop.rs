@@ -1,8 +1,10 @@
 //! Stores the stop service's orders in `stop.bin`, and shares the service with other threads.
 
 use crate::durable_file::{DurableFile, read_optional_file};
-use nexbridge_commands::{Countersigner, StopService, StoredOrders};
-use nexbridge_types::{Channel, FleetParameters, Instant, Service, ServiceEvent, ServiceOutput};
+use nexbridge_commands::{StopService, StopSummary, StoredOrders};
+use nexbridge_types::{
+    Channel, FleetParameters, Instant, SecretKey, Service, ServiceEvent, ServiceOutput,
+};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -22,14 +24,13 @@ impl StopHandle {
     /// The neighbors supply the orders again, so an unreadable file does not prevent a start.
     pub(crate) fn open(
         data_directory: &Path,
-        parameters: FleetParameters,
-        countersigner: Option<Countersigner>,
+        parameters: &FleetParameters,
+        gateway_secret: Option<SecretKey>,
     ) -> Self {
         let path = data_directory.join(FILE_NAME);
-        let stored =
-            read_optional_file(&path, |content| StoredOrders::decode(content, &parameters));
+        let stored = read_optional_file(&path, |content| StoredOrders::decode(content, parameters));
         Self(Arc::new(Mutex::new(State {
-            service: StopService::new(parameters, stored.unwrap_or_default(), countersigner),
+            service: StopService::new(parameters, stored.unwrap_or_default(), gateway_secret),
             file: DurableFile::new(path),
         })))
     }
@@ -43,6 +44,10 @@ impl StopHandle {
         let State { service, file } = &mut *self.lock_state();
         service.handle_stored(file.get_stored_version());
         operation(service)
+    }
+
+    pub fn get_summary(&self) -> Arc<StopSummary> {
+        self.lock_state().service.get_summary()
     }
 
     /// Returns why the newest orders are not on the disk, while writes fail.
@@ -88,7 +93,7 @@ mod tests {
     use super::*;
     use nexbridge_commands::{StopOrder, UnconfirmedOrder};
     use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest};
-    use nexbridge_types::{FleetTime, NodeId, Signed, StopState};
+    use nexbridge_types::{FleetTime, NodeId, Signed};
     use std::time::Duration;
 
     fn wait_until(mut is_done: impl FnMut() -> bool) {
@@ -106,21 +111,13 @@ mod tests {
         parameters.gateway_keys = parameters.operator_keys.clone();
         let stop = StopOrder {
             fleet_id: parameters.fleet_id,
-            state: StopState {
-                sequence: 1,
-                is_stopped: true,
-            },
+            sequence: 1,
+            is_stopped: true,
             issued_at: FleetTime(1),
             operator_key: parameters.operator_keys[0],
         };
-        let countersigner = Countersigner {
-            secret: OPERATOR_SECRET,
-            has_run_before: true,
-            had_established_time: true,
-        };
         let directory = tempfile::tempdir().unwrap();
-        let mut handle =
-            StopHandle::open(directory.path(), parameters.clone(), Some(countersigner));
+        let mut handle = StopHandle::open(directory.path(), &parameters, Some(OPERATOR_SECRET));
         // No file can replace a directory.
         let path = directory.path().join(FILE_NAME);
         std::fs::create_dir(&path).unwrap();
@@ -129,25 +126,22 @@ mod tests {
             is_new_session: true,
         };
         handle.handle_event(Instant(0), &link_up);
-        handle.with_service(|service| {
-            service.merge_order(Signed::new(stop.clone(), &OPERATOR_SECRET))
-        });
+        let signed = Signed::new(stop, &OPERATOR_SECRET);
+        let id =
+            handle.with_service(|service| service.submit_stop(Instant(0), FleetTime(1), signed));
         while let Some(output) = handle.poll_output(Instant(0)) {
             if let ServiceOutput::SendReliable { peer, payload } = output {
                 handle.handle_event(Instant(0), &ServiceEvent::Message { peer, payload });
             }
         }
-        let check_delivery = || handle.with_service(|service| service.check_delivery(stop.state));
+        let check_delivery = || handle.with_service(|service| service.check_stop_delivery(id));
         wait_until(|| handle.get_storage_error().is_some());
         assert_eq!(check_delivery(), Err(UnconfirmedOrder::NotStored));
 
         std::fs::remove_dir(&path).unwrap();
         wait_until(|| check_delivery().is_ok());
         assert_eq!(handle.get_storage_error(), None);
-        let reopened = StopHandle::open(directory.path(), parameters, None);
-        assert_eq!(
-            reopened.with_service(|service| service.get_order()),
-            Some(stop)
-        );
+        let reopened = StopHandle::open(directory.path(), &parameters, None);
+        assert_eq!(reopened.get_summary(), handle.get_summary());
     }
 }

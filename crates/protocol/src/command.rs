@@ -283,7 +283,7 @@ impl Command {
     /// A stop returns the site to its state before the first setpoint, in which it writes 0 W. It stays
     /// there until a setpoint follows the release.
     pub fn handle_stop(&mut self, now: Instant, state: StopState) {
-        self.flood.stop = state;
+        self.flood.apply_stop(state);
         // A stopped fleet may have had a setpoint.
         if state.is_stopped {
             (self.controller.iter_mut()).for_each(Controller::handle_restart);

@@ -78,7 +78,10 @@ struct HeldSetpoint {
 #[derive(Default)]
 pub struct Flood {
     pub stop: StopState,
-    /// As the gateway that starts the epochs states it. It also stops a site that cannot verify the order yet.
+    /// That of the newest setpoint when the node was stopped.
+    sequence_at_stop: u64,
+    /// The `stop.sequence` of the gateway that starts the epochs, while that is stopped. It also stops a site that
+    /// cannot verify the stop yet, unless the site has a later release.
     pub announced_stop_sequence: Option<u64>,
     newest: Option<HeldSetpoint>,
     /// The gateway sets of superseded setpoints, with the time until which a node that has missed
@@ -129,16 +132,27 @@ impl Flood {
         self.stored = Some(signed);
     }
 
-    /// Whether the fleet has been given a setpoint that no stop order voids.
+    /// Whether the fleet has been given a setpoint that no stop or release voids.
     pub fn has_setpoint(&self) -> bool {
         (self.newest.as_ref()).is_some_and(|held| self.stop.permits_setpoint(held.id.sequence))
-            && self.announced_stop_sequence <= Some(self.stop.sequence)
+            && self.announced_stop_sequence < Some(self.stop.sequence)
     }
 
-    /// Whether any node may be following a setpoint. One that is newer than this node's stop shows that
+    pub fn apply_stop(&mut self, state: StopState) {
+        if !self.stop.is_stopped {
+            self.sequence_at_stop = self.newest.as_ref().map_or(0, |held| held.id.sequence);
+        }
+        self.stop = state;
+    }
+
+    /// Whether any node may be following a setpoint. One that has reached this node during its stop shows that
     /// others have a release which this node lacks.
-    pub fn may_be_active(&self) -> bool {
-        (self.newest.as_ref()).is_some_and(|held| held.id.sequence >= self.stop.sequence)
+    pub fn may_be_active(&self, now: Instant) -> bool {
+        self.newest.as_ref().is_some_and(|held| {
+            let follows_stop =
+                held.id.sequence > self.sequence_at_stop && now < self.compute_expiry(held);
+            held.id.sequence >= self.stop.sequence && (!self.stop.is_stopped || follows_stop)
+        })
     }
 
     pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {

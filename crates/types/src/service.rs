@@ -230,7 +230,7 @@ pub enum ServiceOutput {
     PublishOperatorKeyHistory(KeyHistory),
     /// The newest revision whose update the node can send. Its installed manifest may be newer.
     SetPublishedRevision(u64),
-    /// Makes the node follow a stop order, which the service has verified.
+    /// Makes the node follow the stops and releases, which the service has verified.
     ApplyStop(StopState),
     /// While true, the site relays and is counted, but stays out of service.
     HoldPower(bool),

@@ -1,16 +1,13 @@
-//! What services exchange about the operator's stop, whose protocol is in `nexbridge-commands`.
+//! The effect of the operator's stops and releases on a node, and what judges their keys.
 
-use crate::FleetTime;
 use crate::keys::SignerKey;
 use serde::{Deserialize, Serialize};
 
-/// The effect of a stop or a release. The default is that of a fleet that has never been stopped.
-/// A stop outranks a release with the same sequence.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The default is that of a fleet that has never been stopped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StopState {
-    /// Orders and setpoints share one sequence space.
+    /// The highest of all releases, which share the setpoints' sequence space.
     pub sequence: u64,
-    /// False for a release.
     pub is_stopped: bool,
 }
 
@@ -21,13 +18,11 @@ impl StopState {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyRemoval {
     pub key: SignerKey,
     /// The first revision that lacks `key`.
     pub revision: u64,
-    /// When that revision was published, or else signed. Revisions of releases up to 0.2.0 have no time.
-    pub time: Option<FleetTime>,
 }
 
 /// What a node's manifest updates show about the keys that sign and countersign orders.
@@ -35,22 +30,14 @@ pub struct KeyRemoval {
 pub struct KeyHistory {
     /// Of the former operator keys.
     pub removals: Vec<KeyRemoval>,
-    /// The time of the newest revision that may have changed the gateways or their keys.
-    pub gateways_changed_at: Option<FleetTime>,
+    /// The `gateway_keys` of all revisions, without repetitions.
+    pub gateway_keys: Vec<Vec<SignerKey>>,
     /// Whether a neighbor has announced a revision that the node lacks.
     pub is_incomplete: bool,
 }
 
 impl KeyHistory {
-    pub fn find_removal(&self, key: &SignerKey) -> Option<&KeyRemoval> {
-        self.removals.iter().find(|removal| removal.key == *key)
-    }
-
     pub fn is_removed(&self, key: &SignerKey) -> bool {
-        self.find_removal(key).is_some()
-    }
-
-    pub fn find_removal_time(&self, key: &SignerKey) -> Option<FleetTime> {
-        self.find_removal(key)?.time
+        self.removals.iter().any(|removal| removal.key == *key)
     }
 }

@@ -1,7 +1,7 @@
 //! The services that replicate stops and manifest updates, on a simulated disk.
 
 use crate::disk::DataDirectory;
-use nexbridge_commands::{Countersigner, StopService, StoredOrders};
+use nexbridge_commands::{StopService, StoredOrders};
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_types::{Instant, Manifest, NodeManifest, SecretKey};
 use std::collections::VecDeque;
@@ -40,14 +40,9 @@ impl CommandServices {
         let stored = (directory.stop_file.as_ref()).map(|content| {
             StoredOrders::decode(content, &parameters).expect("the disk damages no file")
         });
-        let countersigner = is_gateway.then(|| Countersigner {
-            secret: secret.clone(),
-            has_run_before: directory.clock.is_some(),
-            had_established_time: (directory.clock)
-                .is_some_and(|saved| saved.get_established().is_some()),
-        });
+        let gateway_secret = is_gateway.then(|| secret.clone());
         Self {
-            stop: StopService::new(parameters, stored.unwrap_or_default(), countersigner),
+            stop: StopService::new(&parameters, stored.unwrap_or_default(), gateway_secret),
             manifest: ManifestService::without_io(manifests.clone()),
             manifests,
             unstored_contents: VecDeque::new(),

@@ -362,7 +362,6 @@ impl Host {
 
     fn run_pass(&mut self, now: Instant, environment: &mut Environment) {
         self.poll_background_work(now, environment.world);
-        self.date_stop(now, environment.world.time_base);
         let Some(process) = &mut self.process else {
             return;
         };

@@ -150,6 +150,35 @@ fn build_setpoint(power_kw: i64) -> Command {
     }
 }
 
+#[test]
+fn stop_at_an_isolated_gateway_outlasts_a_release_that_has_not_seen_it_whatever_its_clock() {
+    for offset_s in [-86_400.0, 86_400.0] {
+        let mut script = Script::new(3, 65.0);
+        script.add_command(1.0, Command::Stop, &[0, 1, 2], 0);
+        script.add_isolated_reboot(&[2], [2.0, 12.0], offset_s);
+        script.add_command(5.0, Command::Release, &[0, 1], 0);
+        script.add_command(6.0, build_setpoint(400), &[0, 1], 0);
+        script.add_command(8.0, Command::Stop, &[2], 0);
+        script.add_command(40.0, Command::Release, &[0], 0);
+        script.add_command(46.0, build_setpoint(-500), &[0, 1, 2], 0);
+        script.assert_rules_hold();
+    }
+}
+
+#[test]
+fn release_at_an_isolated_gateway_revives_no_setpoint_and_voids_no_later_one() {
+    for offset_s in [-86_400.0, 86_400.0] {
+        let mut script = Script::new(3, 50.0);
+        script.add_command(1.0, build_setpoint(400), &[0, 1, 2], 0);
+        script.add_command(2.0, Command::Stop, &[0, 1, 2], 0);
+        script.add_isolated_reboot(&[2], [3.0, 20.0], offset_s);
+        script.add_command(5.0, Command::Release, &[2], 0);
+        script.add_command(6.0, Command::Release, &[0, 1], 0);
+        script.add_command(14.0, build_setpoint(-500), &[0, 1, 2], 0);
+        script.assert_rules_hold();
+    }
+}
+
 /// A known issue: the newer setpoint is numbered by the slow clock, and the older one by the corrected time.
 #[test]
 #[should_panic(expected = "superseded_setpoint")]

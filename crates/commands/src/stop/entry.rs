@@ -1,248 +1,222 @@
-//! One stop order with the gateways' signed statements about it. It has no I/O.
+//! One order with the gateways' countersignatures.
 
-use crate::StopOrder;
+use super::keyring::{Keyring, Voters, VotersId};
+use super::migration::DatedClaim;
+use super::order::{MAX_STOP_COUNT, Order, OrderId};
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::signed::{Signable, Signature};
-use nexbridge_types::stop::{KeyHistory, KeyRemoval};
-use nexbridge_types::{FleetParameters, FleetTime, SecretKey, Signed};
+use nexbridge_types::signed::{Signable, Signature, is_valid_signature, sign_bytes};
+use nexbridge_types::{FleetTime, SecretKey};
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
 
 /// What a gateway states about an order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Claim {
-    /// It has held the order as a valid one.
-    Countersigned,
-    /// It holds the release as certified. That stands in for a majority which the countersignatures cannot
-    /// show, because the gateways have changed or version 0.2.0 stored the release.
-    Attested,
-    /// The order was in force in the fleet before the fleet knew of a removal of its key.
-    Witnessed,
-    /// It has accepted the stop at this fleet time, while its clock was slow. Or it has accepted the stop
-    /// without knowing of a release that is dated ahead, until just before this time.
-    AcceptedAt(FleetTime),
-    /// It has accepted the release at this fleet time, although the release has a later date. Zero means that
-    /// it had no fleet time. The earliest claim counts, so that no gateway can end a stop with one.
-    ReleasedAt(Reverse<FleetTime>),
-    /// It had this manifest revision when it accepted the stop.
-    AcceptedUnder(u64),
+    /// It has held the order as a valid one while these were the gateways.
+    Held(VotersId),
+    /// It has taken the stop from the operator under this manifest revision. `time` is only displayed.
+    Accepted {
+        revision: u64,
+        time: FleetTime,
+    },
+    Dated(DatedClaim),
 }
-
-/// In a [`Claim::ReleasedAt`], it counts as zero until a claim with the true time replaces it.
-pub const UNKNOWN_RELEASE_TIME: FleetTime = FleetTime(u64::MAX);
-
-/// The kinds of claims of which an entry keeps one, whatever the gateway.
-const SHARED_CLAIM_COUNT: usize = 5;
 
 #[derive(Serialize)]
-struct Statement<'a>(&'a StopOrder, Claim);
+struct Statement(OrderId, Claim);
 
-impl Signable for Statement<'_> {
-    const DOMAIN: &'static str = "nexbridge stop statement v1\0";
+impl Signable for Statement {
+    const DOMAIN: &'static str = "nexbridge stop statement v2\0";
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Endorsement {
-    claim: Claim,
-    gateway_key: SignerKey,
-    signature: Signature,
-}
-
-impl Endorsement {
-    /// An entry keeps one countersignature per gateway, and one endorsement of each other kind.
-    fn competes_with(&self, other: &Self) -> bool {
-        std::mem::discriminant(&self.claim) == std::mem::discriminant(&other.claim)
-            && (self.claim != Claim::Countersigned || self.gateway_key == other.gateway_key)
-    }
-
-    fn is_current(&self, parameters: &FleetParameters) -> bool {
-        parameters.gateway_keys.contains(&self.gateway_key)
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Entry {
-    pub order: Signed<StopOrder>,
-    /// In a register, each was verified while its gateway was a current one.
-    endorsements: Vec<Endorsement>,
-    /// Whether the order stays valid without its operator key. A peer's value is ignored.
-    pub is_certified: bool,
-}
-
-impl From<Signed<StopOrder>> for Entry {
-    fn from(order: Signed<StopOrder>) -> Self {
-        Self {
-            order,
-            endorsements: Vec::new(),
-            is_certified: false,
+impl Claim {
+    fn to_signed_bytes(self, order: &Order) -> Vec<u8> {
+        match self {
+            Self::Dated(claim) => claim.to_signed_bytes(order),
+            _ => Statement(order.compute_id(), self).to_signed_bytes(),
         }
     }
+
+    /// Of a gateway's competing claims an entry keeps the greatest, which bounds its size.
+    fn competes_with(self, other: Self) -> bool {
+        use DatedClaim::AcceptedAt;
+        self == other
+            || matches!(
+                (self, other),
+                (Self::Accepted { .. }, Self::Accepted { .. })
+                    | (Self::Dated(AcceptedAt(_)), Self::Dated(AcceptedAt(_)))
+            )
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Countersignature {
+    pub claim: Claim,
+    pub gateway_key: SignerKey,
+    pub signature: Signature,
+}
+
+impl Countersignature {
+    fn is_vote_of(&self, voters: &Voters) -> bool {
+        let claims = [
+            Claim::Held(voters.id),
+            Claim::Dated(DatedClaim::Countersigned),
+        ];
+        claims.contains(&self.claim) && voters.keys.contains(&self.gateway_key)
+    }
+
+    /// Whether an entry with `order` has a use for it.
+    fn is_relevant(&self, order: &Order, keyring: &Keyring) -> bool {
+        let is_about_stop = matches!(
+            self.claim,
+            Claim::Accepted { .. } | Claim::Dated(DatedClaim::AcceptedAt(_))
+        );
+        keyring.known_voters.iter().any(|voters| {
+            self.is_vote_of(voters)
+                || is_about_stop
+                    && order.get_stop().is_some()
+                    && voters.keys.contains(&self.gateway_key)
+        })
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Entry {
+    pub order: Order,
+    signature: Signature,
+    /// In a register they are verified and sorted.
+    countersignatures: Vec<Countersignature>,
 }
 
 impl Entry {
-    /// For an order that this node has verified in an earlier release.
-    pub fn from_stored_order(order: Signed<StopOrder>) -> Self {
+    pub fn new(
+        order: Order,
+        signature: Signature,
+        countersignatures: Vec<Countersignature>,
+    ) -> Self {
         Self {
-            is_certified: true,
-            ..order.into()
+            order,
+            signature,
+            countersignatures,
         }
     }
 
-    /// Returns the order with the date that decides which others supersede it.
-    pub fn get_dated_order(&self) -> StopOrder {
-        let mut order = self.order.value.clone();
-        for endorsement in &self.endorsements {
-            if let Claim::AcceptedAt(time) = endorsement.claim
-                && order.state.is_stopped
-            {
-                order.issued_at = order.issued_at.max(time);
-            }
-        }
-        order
+    /// Returns the order without countersignatures, if its own signature is valid.
+    pub fn verify_order(&self, keyring: &Keyring) -> Option<Self> {
+        let order = &self.order;
+        let is_authentic = order.get_fleet_id() == keyring.fleet_id
+            && order.get_named_stops().len() <= MAX_STOP_COUNT
+            && is_valid_signature(
+                order.to_signed_bytes(),
+                self.signature,
+                &order.get_operator_key(),
+            );
+        is_authentic.then(|| Self::new(order.clone(), self.signature, Vec::new()))
     }
 
-    pub fn supersedes(&self, other: &Self) -> bool {
-        self.get_dated_order().supersedes(&other.get_dated_order())
+    pub fn get_countersignatures(&self) -> &[Countersignature] {
+        &self.countersignatures
     }
 
-    /// Returns when a release was given, if its date does not show that.
-    pub fn find_release_time(&self) -> Option<FleetTime> {
-        self.endorsements
-            .iter()
-            .find_map(|other| match other.claim {
-                Claim::ReleasedAt(Reverse(UNKNOWN_RELEASE_TIME)) => Some(FleetTime(0)),
-                Claim::ReleasedAt(Reverse(time)) => Some(time),
-                _ => None,
-            })
-    }
-
-    /// Whether this is a release that would end `stop`, although a gateway that accepted `stop` already knew of
-    /// the removal of the release's key.
-    pub fn ends_stop_after_removal(&self, stop: &Self, history: &KeyHistory) -> bool {
-        let order = &self.order.value;
-        let is_accepted_later = |removal: &KeyRemoval| {
-            stop.endorsements.iter().any(|other| {
-                matches!(other.claim, Claim::AcceptedUnder(revision) if revision >= removal.revision)
-            })
+    pub fn has_majority(&self, voters: &Voters) -> bool {
+        let has_voted = |key: &&SignerKey| {
+            (self.countersignatures.iter())
+                .any(|own| own.gateway_key == **key && own.is_vote_of(voters))
         };
-        !order.state.is_stopped
-            && stop.order.value.state.is_stopped
-            && self.supersedes(stop)
-            && history
-                .find_removal(&order.operator_key)
-                .is_some_and(is_accepted_later)
+        voters.keys.iter().filter(has_voted).count() * 2 > voters.keys.len()
     }
 
-    fn count_claims(&self, claim: Claim) -> usize {
-        let claims = self.endorsements.iter().map(|other| other.claim);
-        claims.filter(|other| *other == claim).count()
+    /// Whether a majority of the current gateways, or of those of an earlier revision, has countersigned it.
+    pub fn is_certified(&self, keyring: &Keyring) -> bool {
+        (keyring.known_voters.iter()).any(|voters| self.has_majority(voters))
     }
 
-    pub fn has_gateway_majority(&self, parameters: &FleetParameters) -> bool {
-        self.count_claims(Claim::Countersigned) * 2 > parameters.gateway_keys.len()
+    /// Yields the revision and the time of each acceptance. A stop of a version up to 0.3.0 has none.
+    pub fn iterate_acceptances(&self) -> impl Iterator<Item = (u64, FleetTime)> {
+        (self.countersignatures.iter()).filter_map(|own| match own.claim {
+            Claim::Accepted { revision, time } => Some((revision, time)),
+            _ => None,
+        })
     }
 
-    pub fn has_all_gateways(&self, parameters: &FleetParameters) -> bool {
-        self.count_claims(Claim::Countersigned) == parameters.gateway_keys.len()
+    /// Whether a countersignature of `claim` would say more than the entry does. A majority of the current
+    /// gateways replaces the votes of former ones.
+    fn lacks_claim(&self, gateway_key: SignerKey, claim: Claim, keyring: &Keyring) -> bool {
+        let voters = &keyring.current_voters;
+        let is_replaced =
+            matches!(claim, Claim::Held(id) if id != voters.id) && self.has_majority(voters);
+        !is_replaced
+            && !self.countersignatures.iter().any(|own| {
+                own.gateway_key == gateway_key
+                    && own.claim.competes_with(claim)
+                    && own.claim >= claim
+            })
     }
 
-    /// Whether no removal of its key can void the order any more.
-    pub fn is_final(&self, parameters: &FleetParameters) -> bool {
-        self.is_certified
-            && (self.count_claims(Claim::Witnessed) > 0
-                || !(parameters.operator_keys).contains(&self.order.value.operator_key))
-    }
-
-    pub fn is_authentic(&self, parameters: &FleetParameters) -> bool {
-        let order = &self.order.value;
-        order.fleet_id == parameters.fleet_id && self.order.is_signed_by(&order.operator_key)
-    }
-
-    /// A stop needs one gateway. A release needs a majority, and so one of any half that has learned of
-    /// its key's removal. An attestation counts only where that majority may be impossible to show.
-    pub fn has_certificate(&self, parameters: &FleetParameters, history: &KeyHistory) -> bool {
-        let order = &self.order.value;
-        if order.state.is_stopped {
-            return self.count_claims(Claim::Countersigned) > 0;
-        }
-        let needs_attestation =
-            (history.find_removal_time(&order.operator_key)).is_none_or(|time| {
-                Some(order.issued_at) <= history.gateways_changed_at.min(Some(time))
-            });
-        self.has_gateway_majority(parameters)
-            || needs_attestation && self.count_claims(Claim::Attested) > 0
-    }
-
-    /// Whether the order was given after the removal of its key, to gateways that had missed the removal.
-    pub fn is_revoked(&self, parameters: &FleetParameters, history: &KeyHistory) -> bool {
-        let order = &self.order.value;
-        !parameters.operator_keys.contains(&order.operator_key)
-            && (history.find_removal_time(&order.operator_key))
-                .is_some_and(|time| time < order.issued_at)
-            && self.count_claims(Claim::Witnessed) == 0
-    }
-
-    /// Whether this node knows that an operator has given the order.
-    pub fn is_authorized(&self, parameters: &FleetParameters) -> bool {
-        self.is_certified || (parameters.operator_keys).contains(&self.order.value.operator_key)
-    }
-
-    /// Keeps `new` if it says more than the entry does, or says the same with a current key.
-    fn insert_endorsement(
-        &mut self,
-        new: Endorsement,
-        parameters: &FleetParameters,
-        is_authentic: impl FnOnce(&StopOrder) -> bool,
-    ) {
-        let is_redundant = self.endorsements.iter().any(|old| {
-            old.competes_with(&new) && (old.claim, old.is_current(parameters)) >= (new.claim, true)
+    fn insert_countersignature(&mut self, new: Countersignature, keyring: &Keyring) {
+        (self.countersignatures).retain(|own| {
+            own.gateway_key != new.gateway_key || !own.claim.competes_with(new.claim)
         });
-        if !is_redundant && new.is_current(parameters) && is_authentic(&self.order.value) {
-            self.endorsements.retain(|old| !old.competes_with(&new));
-            self.endorsements.push(new);
+        self.countersignatures.push(new);
+        (self.countersignatures).sort_by_key(|own| (own.claim, own.gateway_key.0));
+        let voters = &keyring.current_voters;
+        if self.has_majority(voters) {
+            (self.countersignatures)
+                .retain(|own| !matches!(own.claim, Claim::Held(id) if id != voters.id));
         }
     }
 
-    /// Adds the authentic endorsements of `received`, which has the same order.
-    pub fn merge_endorsements(&mut self, received: &Self, parameters: &FleetParameters) {
-        let max_count = parameters.gateway_keys.len() + SHARED_CLAIM_COUNT;
-        let current = (received.endorsements.iter()).filter(|new| new.is_current(parameters));
-        for &new in current.take(max_count) {
-            self.insert_endorsement(new, parameters, |order| {
-                let (value, signature) = (Statement(order, new.claim), new.signature);
-                Signed { value, signature }.is_signed_by(&new.gateway_key)
-            });
+    /// Adds the countersignatures of `received`, which has the same order, up to the first forged one. Returns
+    /// whether any was new.
+    pub fn merge_countersignatures(&mut self, received: &Self, keyring: &Keyring) -> bool {
+        let mut has_changed = false;
+        for &new in &received.countersignatures {
+            if !new.is_relevant(&self.order, keyring)
+                || !self.lacks_claim(new.gateway_key, new.claim, keyring)
+            {
+                continue;
+            }
+            let bytes = new.claim.to_signed_bytes(&self.order);
+            if !is_valid_signature(bytes, new.signature, &new.gateway_key) {
+                break;
+            }
+            self.insert_countersignature(new, keyring);
+            has_changed = true;
         }
+        has_changed
     }
 
-    pub fn endorse_order(
+    /// Returns whether the claim is new. A gateway that is retired or rekeyed has no vote.
+    pub fn countersign_order(
         &mut self,
         claim: Claim,
-        secret: &SecretKey,
-        parameters: &FleetParameters,
-    ) {
-        let new = Endorsement {
-            claim,
-            gateway_key: secret.derive_public_keys().signing,
-            signature: Signed::new(Statement(&self.order.value, claim), secret).signature,
-        };
-        self.insert_endorsement(new, parameters, |_| true);
-    }
-
-    /// Signs the claims of former gateways again, so that other nodes can still verify them.
-    pub fn renew_endorsements(&mut self, secret: &SecretKey, parameters: &FleetParameters) {
-        for old in self.endorsements.clone() {
-            if !old.is_current(parameters) {
-                self.endorse_order(old.claim, secret, parameters);
-            }
+        signer: &Countersigner,
+        keyring: &Keyring,
+    ) -> bool {
+        let has_vote = keyring.current_voters.keys.contains(&signer.key);
+        if matches!(claim, Claim::Held(_)) && !has_vote
+            || !self.lacks_claim(signer.key, claim, keyring)
+        {
+            return false;
         }
+        let new = Countersignature {
+            claim,
+            gateway_key: signer.key,
+            signature: sign_bytes(&claim.to_signed_bytes(&self.order), &signer.secret),
+        };
+        self.insert_countersignature(new, keyring);
+        true
     }
+}
 
-    /// Former gateways count toward no certificate. Their other claims still hold.
-    pub fn discard_former_votes(&mut self, parameters: &FleetParameters) {
-        self.endorsements.retain(|old| {
-            old.is_current(parameters)
-                || !matches!(old.claim, Claim::Countersigned | Claim::Attested)
-        });
+/// A gateway's key pair.
+pub struct Countersigner {
+    secret: SecretKey,
+    key: SignerKey,
+}
+
+impl Countersigner {
+    pub fn new(secret: SecretKey) -> Self {
+        let key = secret.derive_public_keys().signing;
+        Self { secret, key }
     }
 }

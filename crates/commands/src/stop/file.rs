@@ -1,43 +1,64 @@
-//! The format of `stop.bin`.
+//! The format of `stop.bin`: a prefix, the BLAKE3 hash of the rest, and the register.
 
-use super::entry::Entry;
-use super::register::Register;
-use anyhow::{Result, ensure};
+use super::migration::decode_dated_entries;
+use super::order::OrderId;
+use super::register::{Changes, Register};
+use anyhow::{Context, Result, ensure};
 use nexbridge_types::FleetParameters;
 
-/// A file without it is one signed order, as releases up to 0.2.0 stored it.
-const PREFIX: &[u8] = b"nexbridge stop orders v2\n";
+const PREFIX: &[u8] = b"nexbridge stop orders v3\n";
+
+/// The content of a node's stop file.
+#[derive(Default)]
+pub struct StoredOrders {
+    pub(super) register: Register,
+    /// Of the orders that an earlier version has stored as valid without their keys.
+    pub(super) trusted_ids: Vec<OrderId>,
+}
 
 pub fn encode_register(register: &Register) -> Vec<u8> {
-    postcard::to_extend(register, PREFIX.to_vec()).expect("encoding into a Vec is infallible")
+    let bytes = postcard::to_stdvec(register).expect("encoding into a Vec is infallible");
+    [PREFIX, blake3::hash(&bytes).as_bytes(), &bytes].concat()
 }
 
-pub fn decode_register(content: &[u8], parameters: &FleetParameters) -> Result<Register> {
-    let register = match content.strip_prefix(PREFIX) {
-        Some(content) => postcard::from_bytes(content)?,
-        None => Register {
-            entries: vec![Entry::from_stored_order(postcard::from_bytes(content)?)],
-            ..Register::default()
-        },
-    };
-    ensure!(
-        (register.entries.iter()).all(|entry| entry.is_authentic(parameters)),
-        "an order is damaged or belongs to another fleet"
-    );
-    Ok(register)
-}
+impl StoredOrders {
+    /// Reads the file of any version.
+    pub fn decode(content: &[u8], parameters: &FleetParameters) -> Result<Self> {
+        let Some(content) = content.strip_prefix(PREFIX) else {
+            return Self::migrate_orders(content, parameters);
+        };
+        let (hash, bytes) = content
+            .split_first_chunk()
+            .context("the file is truncated")?;
+        ensure!(blake3::hash(bytes) == *hash, "the file is damaged");
+        let register: Register = postcard::from_bytes(bytes)?;
+        ensure!(
+            register.keyring.fleet_id == parameters.fleet_id,
+            "the file belongs to another fleet"
+        );
+        Ok(Self {
+            register,
+            trusted_ids: Vec::new(),
+        })
+    }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn stop_of_release_0_2_0_opens_in_its_own_fleet_only() {
-        let content = include_bytes!("../../../../tests/fixtures/release-0.2.0-stop.bin");
-        let mut parameters = FleetParameters::default();
-        assert!(decode_register(content, &parameters).is_err());
-        parameters.fleet_id = *content.first_chunk().unwrap();
-        let register = decode_register(content, &parameters).unwrap();
-        assert!(register.summarize_orders().unwrap().state.is_stopped);
+    fn migrate_orders(content: &[u8], parameters: &FleetParameters) -> Result<Self> {
+        let mut stored = Self::default();
+        let register = &mut stored.register;
+        register.keyring.apply_parameters(parameters);
+        for (entry, is_trusted) in decode_dated_entries(content)? {
+            let id = register.merge_entry(&entry, &mut Changes::default());
+            ensure!(
+                register.entries.contains_key(&id),
+                "an order is damaged or belongs to another fleet"
+            );
+            if is_trusted {
+                register
+                    .keyring
+                    .add_former_key(entry.order.get_operator_key());
+                stored.trusted_ids.push(id);
+            }
+        }
+        Ok(stored)
     }
 }

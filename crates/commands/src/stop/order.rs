@@ -1,43 +1,122 @@
-//! What the operator signs to stop the fleet and to release it.
+//! What an operator signs in order to stop the fleet, and to release it.
 
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
-use nexbridge_types::{FleetTime, StopState};
+use nexbridge_types::{Encoded, FleetTime};
 use serde::{Deserialize, Serialize};
 
-/// A stop or its release. It never expires and needs no gateway majority.
+/// A release names at most this many stops. A stopped gateway that holds so many refuses further ones.
+pub const MAX_STOP_COUNT: usize = 256;
+
+/// The first 128 bits of the BLAKE3 hash of an order's signed bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OrderId(pub [u8; 16]);
+
+impl OrderId {
+    fn from_signed_bytes(bytes: &[u8]) -> Self {
+        let hash = blake3::hash(bytes);
+        Self(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    pub fn from_order(order: &impl Signable) -> Self {
+        Self::from_signed_bytes(&order.to_signed_bytes())
+    }
+}
+
+impl std::fmt::Display for OrderId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(&hex::encode(self.0))
+    }
+}
+
+/// It never expires, and holds until a [`Release`] names it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StopOrder {
     pub fleet_id: [u8; 16],
-    pub state: StopState,
+    /// A nonce, which with `issued_at` gives the stop an id of its own. Neither orders it.
+    pub sequence: u64,
+    /// False only in a *dated release*, which a version up to 0.3.0 has stored.
+    pub is_stopped: bool,
     pub issued_at: FleetTime,
-    /// One of the manifest's `operator_keys`.
     pub operator_key: SignerKey,
-}
-
-impl StopOrder {
-    /// Whether this order follows `other` both in sequence and in fleet time. Clients choose the sequence,
-    /// and gateways check the time. If neither of two orders supersedes the other, a stop prevails.
-    pub fn supersedes(&self, other: &Self) -> bool {
-        self.state > other.state && self.issued_at >= other.issued_at
-            || self.state == other.state && self.issued_at > other.issued_at
-    }
 }
 
 impl Signable for StopOrder {
     const DOMAIN: &'static str = "nexbridge stop v1\0";
 }
 
-/// The operator's statement that it gives `order` when one gateway's clock reads `gateway_time`. It shows
-/// a gateway without the fleet time that a stop with the date of another clock is no replay.
-#[derive(Clone, Debug, Serialize)]
-pub struct StopConfirmation {
-    pub order: StopOrder,
-    pub gateway_time: FleetTime,
-    /// Whether a gateway that holds the command has supplied the date of `order`.
-    pub uses_majority_time: bool,
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub fleet_id: [u8; 16],
+    /// Setpoints with a lower sequence stay void, so that the release revives none.
+    pub sequence: u64,
+    pub stop_ids: Vec<OrderId>,
+    pub operator_key: SignerKey,
 }
 
-impl Signable for StopConfirmation {
-    const DOMAIN: &'static str = "nexbridge stop confirmation v1\0";
+impl Signable for Release {
+    const DOMAIN: &'static str = "nexbridge release v1\0";
+}
+
+/// It keeps the signer's bytes, so a node obeys and forwards an order to which a later protocol level has
+/// appended fields.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Order {
+    Stop(Encoded<StopOrder>),
+    Release(Encoded<Release>),
+}
+
+impl Order {
+    pub fn to_signed_bytes(&self) -> Vec<u8> {
+        match self {
+            Self::Stop(stop) => [StopOrder::DOMAIN.as_bytes(), stop.get_bytes()].concat(),
+            Self::Release(release) => [Release::DOMAIN.as_bytes(), release.get_bytes()].concat(),
+        }
+    }
+
+    pub fn compute_id(&self) -> OrderId {
+        OrderId::from_signed_bytes(&self.to_signed_bytes())
+    }
+
+    pub fn get_fleet_id(&self) -> [u8; 16] {
+        match self {
+            Self::Stop(stop) => stop.fleet_id,
+            Self::Release(release) => release.fleet_id,
+        }
+    }
+
+    pub fn get_operator_key(&self) -> SignerKey {
+        match self {
+            Self::Stop(stop) => stop.operator_key,
+            Self::Release(release) => release.operator_key,
+        }
+    }
+
+    pub fn get_sequence(&self) -> u64 {
+        match self {
+            Self::Stop(stop) => stop.sequence,
+            Self::Release(release) => release.sequence,
+        }
+    }
+
+    pub fn get_stop(&self) -> Option<&StopOrder> {
+        match self {
+            Self::Stop(stop) if stop.is_stopped => Some(stop),
+            _ => None,
+        }
+    }
+
+    pub fn get_dated_release(&self) -> Option<&StopOrder> {
+        match self {
+            Self::Stop(release) if !release.is_stopped => Some(release),
+            _ => None,
+        }
+    }
+
+    pub fn get_named_stops(&self) -> &[OrderId] {
+        match self {
+            Self::Stop(_) => &[],
+            Self::Release(release) => &release.stop_ids,
+        }
+    }
 }

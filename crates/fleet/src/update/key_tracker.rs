@@ -3,7 +3,6 @@
 use super::delta::ManifestUpdate;
 use crate::build::FIRST_REVISION;
 use nexbridge_types::FleetParameters;
-use nexbridge_types::manifest::RevisionKind;
 use nexbridge_types::stop::{KeyHistory, KeyRemoval};
 
 pub(super) struct KeyTracker {
@@ -21,35 +20,22 @@ impl KeyTracker {
     }
 
     pub fn record_update(&mut self, update: &ManifestUpdate) {
-        let (new, time) = (&update.parameters, update.record.map(|record| record.time));
+        let new = &update.parameters;
         let old = self.parameters.replace(new.clone());
         let old_keys = old.iter().flat_map(|old| &old.operator_keys);
-        for key in old_keys.chain(&update.removed_operator_keys) {
-            if !self.history.is_removed(key) {
-                self.history.removals.push(KeyRemoval {
-                    key: *key,
-                    revision: new.revision,
-                    time,
-                });
+        for &key in old_keys.chain(&update.removed_operator_keys) {
+            if !self.history.is_removed(&key) {
+                let revision = new.revision;
+                self.history.removals.push(KeyRemoval { key, revision });
             }
         }
         (self.history.removals).retain(|removal| !new.operator_keys.contains(&removal.key));
-        if let Some(RevisionKind::Publication { first_revision }) =
-            update.record.map(|record| record.kind)
-        {
-            // A removal without a time may have been published long before, by an earlier release.
-            for removal in &mut self.history.removals {
-                if removal.revision >= first_revision && removal.time.is_some() {
-                    removal.time = time;
-                }
+        for parameters in old.iter().chain([new]) {
+            if !self.history.gateway_keys.contains(&parameters.gateway_keys) {
+                self.history
+                    .gateway_keys
+                    .push(parameters.gateway_keys.clone());
             }
-        }
-        let mut changed_ids =
-            (update.members.iter().map(|member| &member.id)).chain(&update.removed_members);
-        if changed_ids.any(|id| id.is_gateway())
-            && old.is_none_or(|old| old.gateway_keys != new.gateway_keys)
-        {
-            self.history.gateways_changed_at = time;
         }
     }
 }

@@ -451,7 +451,7 @@ fn revisions_apply_while_a_write_hangs_and_removed_keys_stay_in_the_history() {
 }
 
 #[test]
-fn node_with_an_exported_manifest_learns_when_a_key_of_the_first_revision_was_removed() {
+fn node_with_an_exported_manifest_learns_which_revision_removed_a_key_of_the_first() {
     let (_temporary, _, authority) = create_authority(&build_specification(6, None));
     let (mut first, time) = (authority.get_manifest().clone(), FleetTime(5_000));
     let key = generate_member(NodeId(0)).keys.signing;
@@ -464,35 +464,15 @@ fn node_with_an_exported_manifest_learns_when_a_key_of_the_first_revision_was_re
     });
     let mut tracker = KeyTracker::new(&second.parameters);
     tracker.record_update(&ManifestUpdate::compute_difference(&first, &second));
-    assert_eq!(tracker.history.find_removal_time(&key), Some(time));
-    assert_eq!(tracker.history.gateways_changed_at, None);
-}
-
-#[test]
-fn removal_that_is_signed_at_another_time_counts_from_its_publication() {
-    let published_at = FleetTime(5_000_000);
-    for signed_at in [FleetTime(1_400_000), FleetTime(8_600_000)] {
-        let (_temporary, _, mut authority) = create_authority(&build_specification(6, None));
-        let mut tracker = KeyTracker::new(&authority.get_manifest().parameters);
-        let key = generate_member(NodeId(0)).keys.signing;
-        let mut commit_change = |change, time| {
-            tracker.record_update(&authority.commit_change_at(&change, time).unwrap());
-            let times = published_at..=published_at;
-            let is_misdated = authority.has_misdated_key_removal(1, times).unwrap();
-            (is_misdated, tracker.history.find_removal_time(&key))
-        };
-        let outcomes = [
-            commit_change(Change::AddOperator(key), signed_at),
-            commit_change(Change::RemoveOperator(key), signed_at),
-            commit_change(Change::CorrectTime { first_revision: 2 }, published_at),
-            commit_change(Change::CorrectTime { first_revision: 5 }, signed_at),
-        ];
-        let corrected = (false, Some(published_at));
-        assert_eq!(
-            outcomes,
-            [(false, None), (true, Some(signed_at)), corrected, corrected]
-        );
-    }
+    let revision = 2;
+    assert_eq!(
+        tracker.history.removals,
+        [nexbridge_types::stop::KeyRemoval { key, revision }]
+    );
+    assert_eq!(
+        tracker.history.gateway_keys,
+        [second.parameters.gateway_keys]
+    );
 }
 
 /// Runs the sealed transfer between two nodes without links for 60 s, with 30% loss.

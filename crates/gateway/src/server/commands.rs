@@ -8,11 +8,11 @@ use axum::Json;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header;
 use nexbridge_api::{
-    Acknowledgement, ErrorResponse, Refusal, RefusalCode, SetpointRequest, StopRequest,
-    get_variant_name,
+    Acknowledgement, ErrorResponse, Refusal, RefusalCode, ReleaseRequest, SetpointRequest,
+    StopRequest, get_variant_name,
 };
-use nexbridge_commands::UnconfirmedOrder;
-use nexbridge_types::{FleetParameters, StopState};
+use nexbridge_commands::{AcceptedOrder, UnconfirmedOrder};
+use nexbridge_types::FleetParameters;
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -20,6 +20,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const MAX_BODY_LENGTH: usize = 4096;
+/// Leaves room for the most stop ids, each on an indented line.
+const MAX_RELEASE_BODY_LENGTH: usize = 16_384;
 const ORDER_POLL_PERIOD: Duration = Duration::from_millis(5);
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_USER_AGENT_LENGTH: usize = 100;
@@ -73,7 +75,7 @@ async fn forward_setpoint(
     request: Request,
 ) -> Result<Acknowledgement, Refusal> {
     let source = describe_source(&request);
-    let request = read_json::<SetpointRequest>(request).await?;
+    let request = read_json::<SetpointRequest>(request, MAX_BODY_LENGTH).await?;
     // A task of its own outlives the connection, so that every accepted setpoint is logged.
     (tokio::spawn(execute_setpoint(state.clone(), request, source)).await)
         .map_err(|error| Refusal::new(RefusalCode::Unavailable, error.to_string()))?
@@ -129,58 +131,86 @@ async fn wait_for_delivery(state: &Arc<GatewayState>, sequence: u64) -> bool {
     (tokio::time::timeout(DELIVERY_TIMEOUT, poll_delivery).await).unwrap_or(false)
 }
 
-/// Submit a signed stop or its release
+/// Submit a signed stop
 ///
-/// A stop idles every battery and makes the gateways refuse setpoints. It does not expire.
+/// A stop idles every battery and makes the gateways refuse setpoints, until a release names it.
 #[utoipa::path(post, path = "/v1/stop", request_body = StopRequest, responses(
     (status = 200, description = "Accepted. With holds_command, also stored and confirmed by the mesh", body = Acknowledgement),
     (status = 400, description = "Malformed, or larger than 4,096 bytes", body = Refusal),
     (status = 403, description = "Not signed by one of the fleet's operator keys", body = Refusal),
     (status = 408, description = "The body took more than 5 s", body = Refusal),
-    (status = 409, description = "Stale sequence or time", body = Refusal),
+    (status = 409, description = "The fleet is stopped, and the gateway holds 256 stops", body = Refusal),
     (status = 503, description = "The node is overloaded or stopping", body = Refusal),
 ))]
-pub(super) async fn submit_stop_order(
+pub(super) async fn submit_stop(
     State(state): SharedState,
     request: Request,
 ) -> Result<Json<Acknowledgement>, ErrorResponse> {
     let source = describe_source(&request);
-    let request = read_json::<StopRequest>(request).await?;
-    // A task of its own outlives the connection, so that every accepted order is logged.
-    (tokio::spawn(execute_stop_order(state, request, source)).await)
-        .map_err(|error| Refusal::new(RefusalCode::Unavailable, error.to_string()))?
-        .map(Json)
-        .map_err(ErrorResponse)
+    let request = read_json(request, MAX_BODY_LENGTH).await?;
+    let order = VerifiedOrder::from_stop(request, &get_parameters(&state))?;
+    Ok(Json(forward_order(state, order, source).await?))
 }
 
-async fn execute_stop_order(
+/// Submit a signed release
+///
+/// It ends the stops that it names. The batteries stay idle until the next setpoint.
+#[utoipa::path(post, path = "/v1/stop/release", request_body = ReleaseRequest, responses(
+    (status = 200, description = "Accepted. With holds_command, also stored and confirmed by the mesh, and no stop remains", body = Acknowledgement),
+    (status = 400, description = "Malformed, or larger than 16,384 bytes", body = Refusal),
+    (status = 403, description = "Not signed by one of the fleet's operator keys", body = Refusal),
+    (status = 408, description = "The body took more than 5 s", body = Refusal),
+    (status = 409, description = "The sequence is below a setpoint's, or ahead of the fleet time", body = Refusal),
+    (status = 503, description = "The node is overloaded or stopping", body = Refusal),
+))]
+pub(super) async fn submit_release(
+    State(state): SharedState,
+    request: Request,
+) -> Result<Json<Acknowledgement>, ErrorResponse> {
+    let source = describe_source(&request);
+    let request = read_json(request, MAX_RELEASE_BODY_LENGTH).await?;
+    let order = VerifiedOrder::from_release(request, &get_parameters(&state))?;
+    Ok(Json(forward_order(state, order, source).await?))
+}
+
+async fn forward_order(
     state: Arc<GatewayState>,
-    request: StopRequest,
+    order: VerifiedOrder,
     source: String,
 ) -> Result<Acknowledgement, Refusal> {
-    let request = VerifiedOrder::new(request, &get_parameters(&state))?;
-    let order = request.get_order().clone();
+    // A task of its own outlives the connection, so that every accepted order is logged.
+    (tokio::spawn(execute_order(state, order, source)).await)
+        .map_err(|error| Refusal::new(RefusalCode::Unavailable, error.to_string()))?
+}
+
+async fn execute_order(
+    state: Arc<GatewayState>,
+    order: VerifiedOrder,
+    source: String,
+) -> Result<Acknowledgement, Refusal> {
+    let (sequence, operator_key) = (order.get_sequence(), order.get_operator_key());
+    let kind = if order.is_stop() { "stop" } else { "release" };
     let submission = state.run_on_node(move |state, node, now| {
         let (wall_time, mut view) = (state.read_wall_clock(), state.lock_view());
         (state.stop)
-            .with_service(|stop| view.handle_order_request(now, node, wall_time, stop, request))
+            .with_service(|service| view.handle_order_request(now, node, wall_time, service, order))
     });
-    let mut outcome = submission.await;
-    if let Ok(acknowledgement) = &mut outcome {
-        let confirmation = wait_for_confirmation(&state, order.state).await;
-        acknowledgement.holds_command = confirmation.is_ok();
-        acknowledgement.unconfirmed_reason = confirmation.err().map(|reason| reason.to_string());
-    }
+    let outcome = match submission.await {
+        Ok((order, mut acknowledgement)) => {
+            let confirmation = wait_for_confirmation(&state, order).await;
+            acknowledgement.holds_command = confirmation.is_ok();
+            acknowledgement.unconfirmed_reason =
+                confirmation.err().map(|reason| reason.to_string());
+            Ok(acknowledgement)
+        }
+        Err(refusal) => Err(refusal),
+    };
     let record = CommandRecord {
         time_ms: 0,
-        sequence: order.state.sequence,
-        kind: if order.state.is_stopped {
-            "stop"
-        } else {
-            "release"
-        },
+        sequence,
+        kind,
         power_w: None,
-        operator_key: order.operator_key.0,
+        operator_key: operator_key.0,
         source,
         outcome: describe_outcome(&outcome),
     };
@@ -191,14 +221,19 @@ async fn execute_stop_order(
 /// The order is already flooding, so only the answer waits for the mesh and the disk.
 async fn wait_for_confirmation(
     state: &GatewayState,
-    order: StopState,
+    order: AcceptedOrder,
 ) -> Result<(), UnconfirmedOrder> {
     let deadline = Instant::now() + ORDER_CONFIRMATION_TIMEOUT;
     loop {
-        let outcome = state
-            .stop
-            .with_service(|service| service.check_delivery(order));
-        if matches!(outcome, Ok(()) | Err(UnconfirmedOrder::Superseded))
+        let outcome = {
+            let view = state.lock_view();
+            let context = view.build_submission_context(nexbridge_node::read_clock());
+            (state.stop).with_service(|service| context.check_order_delivery(service, order))
+        };
+        if outcome
+            .as_ref()
+            .err()
+            .is_none_or(UnconfirmedOrder::is_final)
             || Instant::now() >= deadline
         {
             return outcome;
@@ -207,8 +242,8 @@ async fn wait_for_confirmation(
     }
 }
 
-async fn read_json<T: DeserializeOwned>(request: Request) -> Result<T, Refusal> {
-    let body = read_body(request, MAX_BODY_LENGTH, BODY_TIMEOUT).await?;
+async fn read_json<T: DeserializeOwned>(request: Request, max_length: usize) -> Result<T, Refusal> {
+    let body = read_body(request, max_length, BODY_TIMEOUT).await?;
     serde_json::from_slice(&body).map_err(|error| {
         Refusal::new(
             RefusalCode::InvalidRequest,

@@ -25,6 +25,7 @@ use crate::view::FleetView;
 use anyhow::{Context, Result};
 use listener::Listener;
 use nexbridge_audit::AuditService;
+use nexbridge_commands::StopSummary;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{
@@ -157,9 +158,11 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         listener.url
     );
     let writer = writer::Writer::new(&state);
-    if let Some(order) = state.stop.with_service(|service| service.get_order()) {
+    let stops = state.stop.get_summary();
+    // Without orders the file is lost, and the neighbors will tell whether the recorded stop has ended.
+    if *stops != StopSummary::default() {
         let is_recorded = state.history.has_unreleased_stop().unwrap_or(false);
-        (state.lock_view()).restore_stop_order(read_clock(), order, is_recorded);
+        (state.lock_view()).restore_stops(read_clock(), stops, is_recorded);
     }
     runtime.set_pass_observer(monitor::build_command_observer(state.clone()));
     if let Some(certificate) = listener.certificate.clone() {

@@ -19,16 +19,14 @@ const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(86_400);
 
 /// Returns the observer that gives the view each command from the mesh, however soon the next one follows.
 pub(super) fn build_command_observer(state: Arc<GatewayState>) -> impl FnMut(Instant, &Node) {
-    let mut previous = (None, None);
+    let mut previous = None;
     move |now, node| {
-        let order = state.stop.with_service(|service| service.get_order());
-        let command = (
-            node.get_commanded_power(now),
-            order.as_ref().map(|order| order.state),
-        );
-        if std::mem::replace(&mut previous, command) != command {
+        let stops = state.stop.get_summary();
+        let command = Some((node.get_commanded_power(now), stops.clone()));
+        if command != previous {
+            previous = command;
             let mut view = state.lock_view();
-            view.set_stop_order(now, order);
+            view.set_stops(now, stops);
             view.synchronize_node(now, node, state.read_wall_clock());
         }
     }

@@ -35,7 +35,8 @@ pub(super) type SharedState = State<Arc<GatewayState>>;
     ),
     paths(
         commands::submit_setpoint,
-        commands::submit_stop_order,
+        commands::submit_stop,
+        commands::submit_release,
         get_status,
         get_outages,
         get_releases,
@@ -62,7 +63,8 @@ struct ApiDescription;
 pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Router {
     Router::new()
         .route("/v1/setpoints", post(commands::submit_setpoint))
-        .route("/v1/stop", post(commands::submit_stop_order))
+        .route("/v1/stop", post(commands::submit_stop))
+        .route("/v1/stop/release", post(commands::submit_release))
         .route("/v1/status", get(get_status))
         .route("/v1/outages", get(get_outages))
         .route("/v1/releases", get(get_releases))

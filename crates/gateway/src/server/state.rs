@@ -80,7 +80,7 @@ impl GatewayState {
         nexbridge_node::read_wall_clock(self.clock_offset_path.as_deref())
     }
 
-    /// Runs `job` on the node's thread, after the view has taken the newest stop order.
+    /// Runs `job` on the node's thread, after the view has taken the newest stops and releases.
     pub async fn run_on_node<T: Send + 'static>(
         self: &Arc<Self>,
         job: impl FnOnce(&Self, &mut Node, Instant) -> Result<T, Refusal> + Send + 'static,
@@ -89,9 +89,7 @@ impl GatewayState {
         let state = self.clone();
         // A job that cannot be queued drops `sender`, which fails `receiver`.
         let _ = self.node.submit(move |node, now| {
-            state
-                .lock_view()
-                .set_stop_order(now, state.stop.with_service(|service| service.get_order()));
+            state.lock_view().set_stops(now, state.stop.get_summary());
             drop(sender.send(job(&state, node, now)));
         });
         let message = "the node is overloaded or stopping";

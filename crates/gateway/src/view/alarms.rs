@@ -7,8 +7,11 @@ use nexbridge_api::{Alarm, Severity, Status};
 pub(super) fn list_alarms(status: &Status) -> Vec<Alarm> {
     let mut alarms = Vec::new();
     let mut add_alarm = |severity, message: String| alarms.push(Alarm { severity, message });
-    if status.stop.is_some() {
-        add_alarm(Severity::Critical, "Stopped by the operator".into());
+    if let Some(stop) = &status.stop {
+        add_alarm(
+            Severity::Critical,
+            format!("Stopped by the operator with {}", stop.describe_key()),
+        );
     }
     if !status.is_fresh {
         add_alarm(Severity::Critical, "No fresh figures".into());

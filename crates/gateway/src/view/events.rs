@@ -5,7 +5,7 @@ use super::shortfall_log::ShortfallLog;
 use nexbridge_api::quantity::{format_quantity, format_time};
 use nexbridge_api::{Event, EventKind, Status};
 use nexbridge_commands::MAX_COMMAND_AGE;
-use nexbridge_commands::StopOrder;
+use nexbridge_commands::{HeldStop, OrderId, StopSummary};
 use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId, Power};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -26,8 +26,9 @@ pub(super) struct EventDetector {
     /// The power of the setpoint that the events list as in force, and its expiry.
     setpoint: Option<(Power, FleetTime)>,
     revision: Option<u64>,
-    /// The sequence of the stop that the events list as in force.
-    pub stop_sequence: Option<u64>,
+    /// The stop that the events list as in force, and when it was listed.
+    stop_id: Option<OrderId>,
+    stopped_at: FleetTime,
     is_stale: bool,
     /// `None` before the first fresh figures.
     holds_command: Option<bool>,
@@ -90,21 +91,28 @@ impl EventDetector {
         }
     }
 
-    /// Takes the newest order at `time`. One that arrives late, as at a returning gateway, keeps its own time.
-    pub fn handle_stop_order(&mut self, time: FleetTime, order: Option<&StopOrder>) {
-        let stop = order.filter(|order| order.state.is_stopped);
-        if !replace_value(
-            &mut self.stop_sequence,
-            stop.map(|stop| stop.state.sequence),
-        ) {
+    /// Takes the newest stop of a process whose stored events end with a stop. Without one, its release is not listed yet.
+    pub fn restore_stop(&mut self, stop: Option<&HeldStop>) {
+        self.stop_id = Some(stop.map_or(OrderId([0; 16]), |stop| stop.id));
+        self.stopped_at = stop.map(|stop| stop.accepted_at).unwrap_or_default();
+    }
+
+    /// Takes the node's orders at `time`. One that arrives late, as at a returning gateway, keeps its own time.
+    pub fn handle_stops(&mut self, time: FleetTime, stops: &StopSummary) {
+        let stop = stops.find_newest_stop();
+        if !replace_value(&mut self.stop_id, stop.map(|stop| stop.id)) {
             return;
         }
-        let time = (order.map(|order| order.issued_at))
-            .filter(|issued_at| {
-                time.0.saturating_sub(issued_at.0) > MAX_COMMAND_AGE.as_millis() as u64
+        // A release that is numbered without the fleet time shows no date.
+        let released_at =
+            Some(FleetTime(stops.state.sequence / 1000)).filter(|time| *time > self.stopped_at);
+        let time = (stop.map(|stop| stop.accepted_at).or(released_at))
+            .filter(|given_at| {
+                time.0.saturating_sub(given_at.0) > MAX_COMMAND_AGE.as_millis() as u64
             })
             .unwrap_or(time);
         if let Some(stop) = stop {
+            self.stopped_at = time;
             self.setpoint.take_if(|(_, expires_at)| time < *expires_at);
             let message = format!(
                 "Stopped with the key {:.8}",

@@ -20,7 +20,7 @@ use commands::CommandTimeline;
 use events::EventDetector;
 use nexbridge_api::{Event, Outage, SettlementProgress};
 use nexbridge_audit::AuditHandle;
-use nexbridge_commands::{Admission, StopOrder, Watermark};
+use nexbridge_commands::{Admission, StopSummary, Watermark};
 use nexbridge_dispatch::{READING_AGE, discount_sustainable_power};
 use nexbridge_membership::CensusResult;
 use nexbridge_protocol::Node;
@@ -32,6 +32,7 @@ use nexbridge_types::{
 use roster::Roster;
 use shortfall::MeasuredCommand;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Figures are stale at an age of this many epoch periods plus twice the usual age of a result.
@@ -72,9 +73,11 @@ pub struct FleetView {
     round: Option<Round>,
     /// By `SustainedPeriod`, with the time of its round.
     sustainable_powers: [Option<(Power, Instant)>; SustainedPeriod::ALL.len()],
-    /// The newest setpoint and its expiry, unless a stop order voids it.
+    /// The newest setpoint and its expiry, unless a stop or a release voids it.
     setpoint: Option<(Setpoint, Instant)>,
-    stop_order: Option<StopOrder>,
+    stops: Arc<StopSummary>,
+    /// Whether most sites have used the time of `clock`.
+    is_time_established: bool,
     timeline: CommandTimeline,
     admission: Admission,
     event_detector: EventDetector,
@@ -100,7 +103,8 @@ impl FleetView {
             round: None,
             sustainable_powers: Default::default(),
             setpoint: None,
-            stop_order: None,
+            stops: Arc::default(),
+            is_time_established: false,
             timeline: CommandTimeline::default(),
             admission: Admission::new(watermark, now),
             event_detector: EventDetector::default(),
@@ -138,10 +142,12 @@ impl FleetView {
         self.roster.watchdog_timeouts = timeouts;
     }
 
-    /// Takes the stored order of the previous run. `is_recorded` says whether the stored events end with a stop.
-    pub fn restore_stop_order(&mut self, now: Instant, order: StopOrder, is_recorded: bool) {
-        self.event_detector.stop_sequence = is_recorded.then_some(order.state.sequence);
-        self.set_stop_order(now, Some(order));
+    /// Takes the stored orders of the previous run. `is_recorded` says whether the stored events end with a stop.
+    pub fn restore_stops(&mut self, now: Instant, stops: Arc<StopSummary>, is_recorded: bool) {
+        if is_recorded {
+            self.event_detector.restore_stop(stops.find_newest_stop());
+        }
+        self.set_stops(now, stops);
     }
 
     pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
@@ -256,6 +262,7 @@ impl FleetView {
     pub fn synchronize_node(&mut self, now: Instant, node: &Node, wall_time: FleetTime) {
         let previous_time = self.get_fleet_time(now);
         self.clock = (node.get_fleet_time(now).unwrap_or(wall_time), now);
+        self.is_time_established = node.has_established_time();
         self.admission.apply_time_step(previous_time, self.clock.0);
         let newest = node.get_setpoint(now);
         let newest = newest.map(|held| (held.setpoint.value, now + held.remaining_lifetime));
@@ -298,17 +305,15 @@ impl FleetView {
         }
     }
 
-    /// Takes the node's newest stop order. Call it before every submission and synchronization.
-    pub fn set_stop_order(&mut self, now: Instant, order: Option<StopOrder>) {
-        self.admission.stop = order.as_ref().map(|order| order.state).unwrap_or_default();
-        let stop = order.as_ref().filter(|order| order.state.is_stopped);
-        self.admission.stopped_at = stop.map(|order| order.issued_at);
-        let time = self.get_fleet_time(now);
-        if let Some(order) = &order {
-            (self.admission).record_command(order.state.sequence, order.issued_at, time);
+    /// Takes the node's stops and releases. Call it before every submission and synchronization.
+    pub fn set_stops(&mut self, now: Instant, stops: Arc<StopSummary>) {
+        self.admission.stop = stops.state;
+        let (time, sequence) = (self.get_fleet_time(now), stops.state.sequence);
+        if stops.release_key.is_some() {
+            (self.admission).record_command(sequence, FleetTime(sequence / 1000), time);
         }
-        self.event_detector.handle_stop_order(time, order.as_ref());
-        self.stop_order = order;
+        self.event_detector.handle_stops(time, &stops);
+        self.stops = stops;
         let setpoint = self.setpoint.take();
         self.set_setpoint(now, setpoint);
     }
@@ -354,6 +359,13 @@ impl FleetView {
             self.parameters.get_epoch_period() * FRESH_PERIOD_COUNT + round.report.usual_age * 2;
         let time = round.received_at + max_age.saturating_sub(round.report.age);
         Some(time.min(round.expired_at.unwrap_or(time)))
+    }
+
+    fn has_fleet_time(&self, now: Instant) -> bool {
+        self.is_time_established
+            || self
+                .get_fresh_report(now)
+                .is_some_and(|report| report.holds_command)
     }
 
     fn get_fresh_report(&self, now: Instant) -> Option<&RoundReport> {

@@ -5,9 +5,9 @@
 
 use super::FleetView;
 use nexbridge_api::{
-    Acknowledgement, ConfirmationRequest, Refusal, RefusalCode, SetpointRequest, StopRequest,
+    Acknowledgement, Refusal, RefusalCode, ReleaseRequest, SetpointRequest, StopRequest,
 };
-use nexbridge_commands::{StopOrder, StopService};
+use nexbridge_commands::{AcceptedOrder, MAX_STOP_COUNT, Release, StopOrder, StopService};
 use nexbridge_protocol::Node;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
@@ -65,29 +65,66 @@ impl VerifiedSetpoint {
     }
 }
 
-pub struct VerifiedOrder {
-    signed: Signed<StopOrder>,
-    confirmation: Option<ConfirmationRequest>,
+enum SignedOrder {
+    Stop(Signed<StopOrder>),
+    Release(Signed<Release>),
 }
 
+pub struct VerifiedOrder(SignedOrder);
+
 impl VerifiedOrder {
-    pub fn new(request: StopRequest, parameters: &FleetParameters) -> Result<Self, Refusal> {
-        let confirmation = request.confirmation;
-        let signed = Signed::<StopOrder>::from(request);
-        let order = &signed.value;
-        verify_command(parameters, &signed, order.fleet_id, order.operator_key)?;
-        if let Some(confirmation) = confirmation {
-            let signed = confirmation.attach_order(order.clone());
-            verify_command(parameters, &signed, order.fleet_id, order.operator_key)?;
+    pub fn from_stop(request: StopRequest, parameters: &FleetParameters) -> Result<Self, Refusal> {
+        if !request.is_stopped {
+            let message =
+                "is_stopped is false; a release names its stops, and is posted to /v1/stop/release";
+            return Err(Refusal::new(RefusalCode::InvalidRequest, message));
         }
-        Ok(Self {
-            signed,
-            confirmation,
-        })
+        let signed = Signed::<StopOrder>::from(request);
+        verify_command(
+            parameters,
+            &signed,
+            signed.value.fleet_id,
+            signed.value.operator_key,
+        )?;
+        Ok(Self(SignedOrder::Stop(signed)))
     }
 
-    pub fn get_order(&self) -> &StopOrder {
-        &self.signed.value
+    pub fn from_release(
+        request: ReleaseRequest,
+        parameters: &FleetParameters,
+    ) -> Result<Self, Refusal> {
+        let stop_count = request.stop_ids.len();
+        if stop_count > MAX_STOP_COUNT {
+            let message =
+                format!("stop_ids has {stop_count} items, expected at most {MAX_STOP_COUNT}");
+            return Err(Refusal::new(RefusalCode::InvalidRequest, message));
+        }
+        let signed = Signed::<Release>::from(request);
+        verify_command(
+            parameters,
+            &signed,
+            signed.value.fleet_id,
+            signed.value.operator_key,
+        )?;
+        Ok(Self(SignedOrder::Release(signed)))
+    }
+
+    pub fn is_stop(&self) -> bool {
+        matches!(self.0, SignedOrder::Stop(_))
+    }
+
+    pub fn get_sequence(&self) -> u64 {
+        match &self.0 {
+            SignedOrder::Stop(stop) => stop.value.sequence,
+            SignedOrder::Release(release) => release.value.sequence,
+        }
+    }
+
+    pub fn get_operator_key(&self) -> SignerKey {
+        match &self.0 {
+            SignedOrder::Stop(stop) => stop.value.operator_key,
+            SignedOrder::Release(release) => release.value.operator_key,
+        }
     }
 }
 
@@ -113,32 +150,30 @@ impl FleetView {
         Ok(acknowledgement)
     }
 
-    /// Adds the order to `stop`, unless a check refuses it. [`StopService::check_delivery`] completes the answer.
+    /// Adds the order to `service`, unless a check refuses it. `SubmissionContext::check_order_delivery` completes
+    /// the answer.
     pub fn handle_order_request(
         &mut self,
         now: Instant,
         node: &Node,
         wall_time: FleetTime,
-        stop: &mut StopService,
-        VerifiedOrder {
-            signed,
-            confirmation,
-        }: VerifiedOrder,
-    ) -> Result<Acknowledgement, Refusal> {
-        let confirmed_at = confirmation.map(|confirmation| FleetTime(confirmation.gateway_time_ms));
-        let uses_majority_time =
-            confirmation.is_some_and(|confirmation| confirmation.uses_majority_time);
-        let acknowledgement = self
-            .admit_stop_order(now, node, wall_time, &signed.value, confirmed_at)
-            .map_err(|refusal| self.build_submission_context(now).complete_refusal(refusal))?;
-        let (is_stop, has_time) = (signed.value.state.is_stopped, node.has_established_time());
-        if is_stop && !has_time && !uses_majority_time {
-            stop.merge_undated_stop(signed);
-        } else if !is_stop && !has_time && !acknowledgement.holds_command {
-            stop.merge_undated_release(signed);
-        } else {
-            stop.merge_order(signed);
-        }
-        Ok(acknowledgement)
+        service: &mut StopService,
+        request: VerifiedOrder,
+    ) -> Result<(AcceptedOrder, Acknowledgement), Refusal> {
+        self.synchronize_node(now, node, wall_time);
+        let (context, sequence) = (self.build_submission_context(now), request.get_sequence());
+        let outcome = match request.0 {
+            SignedOrder::Stop(stop) => (context.check_stop(&stop.value))
+                .map(|()| AcceptedOrder::Stop(service.submit_stop(now, context.time, stop))),
+            SignedOrder::Release(release) if release.value.stop_ids.is_empty() => {
+                Ok(AcceptedOrder::EmptyRelease)
+            }
+            SignedOrder::Release(release) => (context.check_release(&release.value))
+                .map(|()| AcceptedOrder::Release(service.submit_release(now, release))),
+        };
+        let order = outcome.map_err(|refusal| context.complete_refusal(refusal))?;
+        let acknowledgement = context.build_acknowledgement(sequence, self.parameters.gateways);
+        self.set_stops(now, service.get_summary());
+        Ok((order, acknowledgement))
     }
 }

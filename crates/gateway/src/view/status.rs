@@ -6,10 +6,11 @@ use super::integrity::add_audit_status;
 use super::shortfall::Tolerance;
 use super::{FleetView, Round};
 use nexbridge_api::{
-    ActiveSetpoint, ActiveStop, BalancingState, OutageList, SettlementProgress, Status,
+    ActiveSetpoint, ActiveStop, BalancingState, OutageList, SettlementProgress, Status, StopId,
     SustainablePower,
 };
 use nexbridge_audit::{AuditStatus, Sanction};
+use nexbridge_commands::HeldStop;
 use nexbridge_dispatch::{LaneUnit, READING_AGE, READING_TIMEOUT};
 use nexbridge_membership::SoftwareVersion;
 use nexbridge_types::manifest::Finish;
@@ -36,7 +37,15 @@ impl FleetView {
             .as_ref()
             .filter(|(_, expires_at)| now < *expires_at);
         let commanded_w = setpoint.map_or(0, |(setpoint, _)| setpoint.power.0);
-        let stop = (self.stop_order.as_ref()).filter(|order| order.state.is_stopped);
+        let describe_stop = |stop: &HeldStop| ActiveStop {
+            id: StopId(stop.id.0),
+            sequence: stop.sequence,
+            issued_at_ms: stop.accepted_at.0,
+            age_ms: (now - stop.held_since).as_millis() as u64,
+            operator_key: hex::encode(stop.operator_key.0),
+            is_key_removed: !self.parameters.operator_keys.contains(&stop.operator_key),
+            is_released: stop.is_released,
+        };
         let progress = &self.settlement;
         let counted_site_count = progress.counted_site_count.min(self.parameters.site_count);
         let unsaved_site_count =
@@ -57,11 +66,9 @@ impl FleetView {
                 .map(|(age, period)| convert_to_seconds(age + READING_TIMEOUT + period)),
             holds_command: fresh_report.is_some_and(|report| report.holds_command),
             alarms: Vec::new(),
-            stop: stop.map(|order| ActiveStop {
-                sequence: order.state.sequence,
-                issued_at_ms: order.issued_at.0,
-                operator_key: hex::encode(order.operator_key.0),
-            }),
+            has_fleet_time: self.has_fleet_time(now),
+            stop: self.stops.find_newest_stop().map(describe_stop),
+            stops: self.stops.stops.iter().map(describe_stop).collect(),
             setpoint: setpoint.map(|(setpoint, expires_at)| ActiveSetpoint {
                 sequence: setpoint.sequence,
                 expires_in_ms: (*expires_at - now).as_millis() as u64,

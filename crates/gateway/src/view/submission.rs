@@ -1,7 +1,7 @@
 //! Applies the rules of `nexbridge_commands` to the operator's requests.
 
 use super::FleetView;
-use nexbridge_commands::{Acknowledgement, Refusal, RefusalCode, StopOrder, SubmissionContext};
+use nexbridge_commands::{Acknowledgement, Refusal, RefusalCode, SubmissionContext};
 use nexbridge_protocol::{Node, SetpointError};
 use nexbridge_types::{FleetTime, Instant, Setpoint, Signed};
 use std::time::Duration;
@@ -14,7 +14,8 @@ impl FleetView {
             id: self.id,
             parameters: &self.parameters,
             admission: &self.admission,
-            stop_order: self.stop_order.as_ref(),
+            stops: &self.stops,
+            has_fleet_time: self.has_fleet_time(now),
             fresh_report: self.get_fresh_report(now),
             round_age: self.round.as_ref().map(|round| round.get_age(now)),
         }
@@ -57,44 +58,16 @@ impl FleetView {
                 .build_acknowledgement(setpoint.sequence, setpoint.gateways)
         })
     }
-
-    /// Checks an order whose signature is valid. On success, the caller gives it to the node.
-    /// `confirmed_at` is the `gateway_time` of the order's verified confirmation.
-    pub fn admit_stop_order(
-        &mut self,
-        now: Instant,
-        node: &Node,
-        wall_time: FleetTime,
-        order: &StopOrder,
-        confirmed_at: Option<FleetTime>,
-    ) -> Result<Acknowledgement, Refusal> {
-        self.synchronize_node(now, node, wall_time);
-        // A client signs the same order again for a gateway whose clock differs.
-        let is_repetition = (self.stop_order.as_ref())
-            .is_some_and(|held| held.state == order.state && held.issued_at >= order.issued_at);
-        if !is_repetition {
-            let time = self.build_submission_context(now).select_reference_time(
-                node,
-                order,
-                confirmed_at,
-            )?;
-            if !order.state.is_stopped {
-                self.build_submission_context(now)
-                    .check_sequence_lead(order.state.sequence)?;
-            }
-            (self.admission).admit_stop_order(order, now, time)?;
-            self.set_stop_order(now, Some(order.clone()));
-        }
-        Ok(self
-            .build_submission_context(now)
-            .build_acknowledgement(order.state.sequence, self.parameters.gateways))
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use nexbridge_commands::SEQUENCE_STRIDE;
+    use crate::view::VerifiedOrder;
+    use crate::view::tests::build_stops;
+    use nexbridge_commands::{
+        MAX_STOP_COUNT, OrderId, Release, SEQUENCE_STRIDE, StopOrder, StopService,
+    };
     use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest, build_setpoint};
     use nexbridge_types::keys::SignerKey;
     use nexbridge_types::{GatewaySet, NodeId, RoundReport, ServiceEvent};
@@ -113,19 +86,6 @@ mod tests {
             view,
             Node::new(Instant(0), manifest, &OPERATOR_SECRET, rng).unwrap(),
         )
-    }
-
-    fn build_order(is_stopped: bool, time_ms: u64) -> StopOrder {
-        let parameters = build_manifest(1).parameters;
-        StopOrder {
-            fleet_id: parameters.fleet_id,
-            state: nexbridge_types::StopState {
-                sequence: if is_stopped { 1 } else { 2 },
-                is_stopped,
-            },
-            issued_at: FleetTime(time_ms),
-            operator_key: parameters.operator_keys[0],
-        }
     }
 
     /// The command is recorded at 3,700 s, and 5 s later the time is corrected to `TIME`.
@@ -149,12 +109,12 @@ mod tests {
         }
     }
 
-    /// A known issue: the release was given before the gateway's start, but has the date of its stop.
+    /// A known issue: the release was given before the gateway's start, but its sequence is ahead.
     #[test]
     #[should_panic(expected = "it is dated at the start")]
     fn restart_does_not_date_a_release_that_is_dated_ahead() {
         let (mut view, _) = start_gateway();
-        view.restore_stop_order(Instant(0), build_order(false, 900_000), true);
+        view.restore_stops(Instant(0), build_stops(None, 900_000_000), true);
         let given_at = view.admission.get_highest_sequence_time();
         assert!(
             given_at.is_some_and(|time| time < TIME),
@@ -167,7 +127,7 @@ mod tests {
         let ((mut view, node), now) = (start_gateway(), Instant(0));
         for time in [FleetTime(1_000), TIME, TIME] {
             view.synchronize_node(now, &node, time);
-            view.set_stop_order(now, Some(build_order(false, 900_000)));
+            view.set_stops(now, build_stops(None, 900_000_000));
         }
         assert_eq!(view.admission.get_highest_sequence_time(), Some(TIME));
     }
@@ -245,39 +205,60 @@ mod tests {
     }
 
     #[test]
-    fn gateway_without_the_fleet_time_takes_a_stop_of_another_clock_only_with_a_fresh_confirmation()
-    {
-        for (time_ms, confirmed_at, expected) in [
-            (TIME.0, None, true),
-            (900_000, Some(TIME), true),
-            (1_000, Some(TIME), true),
-            (900_000, None, false),
-            (1_000, None, false),
-            (1_000, Some(FleetTime(TIME.0 - 2_001)), false),
-            (u64::MAX, Some(TIME), false),
-        ] {
-            let ((mut view, node), stop) = (start_gateway(), build_order(true, time_ms));
-            let outcome = view.admit_stop_order(Instant(0), &node, TIME, &stop, confirmed_at);
-            assert_eq!(outcome.is_ok(), expected, "{time_ms}");
+    fn gateway_takes_a_stop_from_any_clock_until_it_holds_the_most_that_a_release_can_name() {
+        let (mut view, node) = start_gateway();
+        let parameters = view.parameters.clone();
+        let mut service = StopService::new(&parameters, Default::default(), Some(OPERATOR_SECRET));
+        let mut submit_stop = |sequence, issued_at_ms, is_stopped| {
+            let stop = StopOrder {
+                fleet_id: parameters.fleet_id,
+                sequence,
+                is_stopped,
+                issued_at: FleetTime(issued_at_ms),
+                operator_key: parameters.operator_keys[0],
+            };
+            let request = (&Signed::new(stop, &OPERATOR_SECRET)).into();
+            let order =
+                VerifiedOrder::from_stop(request, &parameters).map_err(|refusal| refusal.code)?;
+            let outcome = view.handle_order_request(Instant(0), &node, TIME, &mut service, order);
+            outcome.map(drop).map_err(|refusal| refusal.code)
+        };
+        assert_eq!(
+            submit_stop(1, TIME.0, false),
+            Err(RefusalCode::InvalidRequest)
+        );
+        for index in 0..MAX_STOP_COUNT as u64 {
+            let time_ms = [0, TIME.0, u64::MAX][index as usize % 3];
+            assert_eq!(submit_stop(u64::MAX - index, time_ms, true), Ok(()));
         }
+        assert_eq!(submit_stop(u64::MAX, 0, true), Ok(()), "a repetition");
+        assert_eq!(submit_stop(1, TIME.0, true), Err(RefusalCode::Stopped));
     }
 
     #[test]
-    fn gateway_with_sites_but_no_fleet_time_takes_a_release_with_the_date_of_its_stop() {
-        let ((mut view, node), now) = (start_gateway(), Instant(0));
-        view.set_stop_order(now, Some(build_order(true, 1_000)));
-        let report = RoundReport {
-            site_count: 1,
-            ..RoundReport::default()
+    fn gateway_without_the_fleet_time_takes_a_release_that_no_clock_has_numbered() {
+        let (mut view, _) = start_gateway();
+        let check_release = |view: &FleetView, sequence| {
+            let release = Release {
+                fleet_id: view.parameters.fleet_id,
+                sequence,
+                stop_ids: vec![OrderId([1; 16])],
+                operator_key: view.parameters.operator_keys[0],
+            };
+            view.build_submission_context(Instant(0))
+                .check_release(&release)
+                .is_ok()
         };
-        view.handle_event(now, &ServiceEvent::Round(report));
-        let mut submit_release =
-            |time_ms| view.admit_stop_order(now, &node, TIME, &build_order(false, time_ms), None);
+        let sequences = [SEQUENCE_STRIDE, TIME.0 * 1000];
         assert_eq!(
-            submit_release(TIME.0).unwrap_err().fleet_time_ms,
-            Some(1_000)
+            sequences.map(|sequence| check_release(&view, sequence)),
+            [true, false]
         );
-        assert!(submit_release(1_000).is_ok());
+        view.is_time_established = true;
+        assert_eq!(
+            sequences.map(|sequence| check_release(&view, sequence)),
+            [true, true]
+        );
     }
 
     #[test]
@@ -286,11 +267,7 @@ mod tests {
         let (setpoint, order_key) = (build_setpoint(9, TIME.0), SignerKey([7; 32]));
         (view.admission).update_watermark(Some(&setpoint), &view.parameters, TIME);
         for (is_stopped, expected_key) in [(true, order_key), (false, setpoint.operator_key)] {
-            let order = StopOrder {
-                operator_key: order_key,
-                ..build_order(is_stopped, TIME.0)
-            };
-            view.set_stop_order(Instant(0), Some(order));
+            view.set_stops(Instant(0), build_stops(is_stopped.then_some(TIME.0), 2));
             let refusal = view
                 .build_submission_context(Instant(0))
                 .complete_refusal(Refusal::new(RefusalCode::Stopped, ""));

@@ -269,30 +269,6 @@ fn fleet_is_not_balanced_until_every_site_knows_the_mean_level() {
 }
 
 #[test]
-fn gateway_without_the_fleet_time_accepts_a_stop_but_no_release() {
-    let manifest = (build_manifest(1).build_node_manifest(NodeId::from_gateway_index(0))).unwrap();
-    let (now, time) = (Instant(0), FleetTime(100_000));
-    let entropy = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0);
-    let node = Node::new(now, manifest.clone(), &OPERATOR_SECRET, entropy).unwrap();
-    let mut view = FleetView::new(now, time, &manifest, None, Vec::new());
-    for (sequence, is_stopped, expected_code) in
-        [(1, true, None), (2, false, Some(RefusalCode::Unavailable))]
-    {
-        let order = StopOrder {
-            fleet_id: manifest.parameters.fleet_id,
-            state: nexbridge_types::StopState {
-                sequence,
-                is_stopped,
-            },
-            issued_at: time,
-            operator_key: manifest.parameters.operator_keys[0],
-        };
-        let outcome = view.admit_stop_order(now, &node, time, &order, None);
-        assert_eq!(outcome.err().map(|refusal| refusal.code), expected_code);
-    }
-}
-
-#[test]
 fn copy_of_a_setpoint_that_has_just_expired_is_acknowledged_like_the_first() {
     let manifest = build_manifest(1)
         .build_node_manifest(NodeId::from_gateway_index(0))
@@ -323,4 +299,38 @@ fn copy_of_a_setpoint_that_has_just_expired_is_acknowledged_like_the_first() {
         submit_copy(&mut view, 7_001),
         Err(RefusalCode::StaleSequence)
     );
+}
+
+/// The orders of a gateway with one stop of `stopped_at_ms`, or none, and a release with `sequence` unless that is 0.
+pub(super) fn build_stops(stopped_at_ms: Option<u64>, sequence: u64) -> Arc<StopSummary> {
+    let operator_key = nexbridge_types::keys::SignerKey([7; 32]);
+    let build_stop = |time_ms| nexbridge_commands::HeldStop {
+        id: nexbridge_commands::OrderId(u128::from(time_ms).to_le_bytes()),
+        sequence: 1,
+        operator_key,
+        accepted_at: FleetTime(time_ms),
+        held_since: Instant(0),
+        is_released: false,
+    };
+    Arc::new(StopSummary {
+        state: nexbridge_types::StopState {
+            sequence,
+            is_stopped: stopped_at_ms.is_some(),
+        },
+        stops: stopped_at_ms.map(build_stop).into_iter().collect(),
+        release_key: (sequence > 0).then_some(operator_key),
+    })
+}
+
+#[test]
+fn status_names_the_removed_key_of_a_stop() {
+    let mut view = build_view(4_000, Instant(0));
+    view.set_stops(Instant(0), build_stops(Some(1_000), 0));
+    let status = view.build_status(Instant(700_000));
+    assert_eq!(
+        status.alarms[0].message,
+        "Stopped by the operator with the removed key 07070707"
+    );
+    assert_eq!(status.stop.as_slice(), status.stops);
+    assert_eq!(status.stops[0].age_ms, 700);
 }

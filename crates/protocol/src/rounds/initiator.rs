@@ -44,7 +44,7 @@ impl Rounds {
             manifest_revision: parameters
                 .revision
                 .min(self.published_revision.unwrap_or(u64::MAX)),
-            is_fleet_active: context.command.flood.may_be_active(),
+            is_fleet_active: context.command.flood.may_be_active(now),
             stop_sequence: stop.is_stopped.then_some(stop.sequence),
             superseded_before: time
                 .and_then(|time| context.command.flood.find_supersession_time(time)),

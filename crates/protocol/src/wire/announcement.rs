@@ -113,9 +113,9 @@ pub struct Statement {
     pub is_time_provisional: bool,
     /// That of the initiator's manifest.
     pub manifest_revision: u64,
-    /// Whether the initiator holds a setpoint that no stop order voids, so that the sites move power.
+    /// Whether the initiator holds a setpoint that no stop or release voids, so that the sites move power.
     pub is_fleet_active: bool,
-    /// The sequence of the initiator's stop, while one is in force. Only a gateway's counts.
+    /// While the initiator is stopped, the sequence of its newest release. Only a gateway's counts.
     pub stop_sequence: Option<u64>,
     /// A setpoint whose key has been removed has replaced those issued before this. Only a gateway's counts.
     pub superseded_before: Option<FleetTime>,

@@ -149,7 +149,7 @@ fn stop_idles_every_battery_until_a_setpoint_follows_the_release() {
     network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
     network.run_for(15.0);
     assert!(network.hosts[3].power < Power(90_000), "site 0 balances");
-    for (sequence, is_stopped) in [(2, true), (3, false)] {
+    for (sequence, is_stopped) in [(0, true), (3, false)] {
         for host in &mut network.hosts {
             let state = StopState {
                 sequence,
@@ -177,6 +177,25 @@ fn setpoint_floods_although_another_operator_key_has_the_same_prefix() {
     network.submit_setpoint(2, network.build_setpoint(1, 100_000, 60_000));
     network.run_for(1.0);
     network.assert_power(0..2, 100_000);
+}
+
+#[test]
+fn stopped_sites_stay_in_service_so_that_a_setpoint_can_follow_the_release_at_once() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
+    network.run_for(5.0);
+    for (sequence, is_stopped, duration_s) in [(0, true, 5.0), (3, false, 0.05)] {
+        for host in &mut network.hosts {
+            host.observer.output = Some(ServiceOutput::ApplyStop(StopState {
+                sequence,
+                is_stopped,
+            }));
+        }
+        network.run_for(duration_s);
+    }
+    network.submit_setpoint(6, network.build_setpoint(4, 300_000, 10_000));
+    network.run_for(0.2);
+    network.assert_power(0..6, 300_000);
 }
 
 #[test]
@@ -357,7 +376,7 @@ fn sites_that_lack_the_order_idle_while_the_gateway_announces_a_stop() {
     network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
     network.run_for(1.0);
     network.hosts[6].observer.output = Some(ServiceOutput::ApplyStop(StopState {
-        sequence: 2,
+        sequence: 0,
         is_stopped: true,
     }));
     network.run_for(1.0);

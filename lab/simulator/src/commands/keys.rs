@@ -24,8 +24,6 @@ pub struct KeyAuthority {
     authority: Authority,
     _directory: TempDir,
     keys: Vec<OperatorKey>,
-    /// The newest revision that a gateway has accepted.
-    published_revision: u64,
     rng: ChaCha8Rng,
 }
 
@@ -58,7 +56,6 @@ impl KeyAuthority {
             authority: Authority::open(&directory)?,
             _directory: temporary_directory,
             keys: (0..key_count).map(build_key).collect(),
-            published_revision: revision,
             rng,
         })
     }
@@ -114,18 +111,10 @@ impl KeyAuthority {
     }
 
     /// Sends the revisions to the running gateways, unless a site has stored them.
-    pub fn publish_revisions(&mut self, simulation: &mut Simulation) -> Result<()> {
+    pub fn publish_revisions(&self, simulation: &mut Simulation) {
         let (site_revisions, _) = simulation.list_stored_revisions();
         if site_revisions.contains(&self.get_manifest().parameters.revision) {
-            return Ok(());
-        }
-        let time = read_fleet_time(simulation);
-        let times = FleetTime(time.0.saturating_sub(2_000))..=FleetTime(time.0 + 2_000);
-        if !simulation.fetch_statuses().is_empty()
-            && (self.authority).has_misdated_key_removal(self.published_revision, times)?
-        {
-            let first_revision = self.published_revision + 1;
-            self.sign_change(simulation, &Change::CorrectTime { first_revision })?;
+            return;
         }
         let (now, parameters) = (
             simulation.get_time().0,
@@ -136,14 +125,11 @@ impl KeyAuthority {
             .iterate_indexes()
             .map(NodeId::from_gateway_index)
         {
-            let outcome = simulation.update_host(id, |host, _| {
+            // A gateway that does not answer is tried again.
+            drop(simulation.update_host(id, |host, _| {
                 (self.authority).publish_updates(|update| host.submit_manifest_update(now, update))
-            });
-            if outcome.is_ok() {
-                self.published_revision = parameters.revision;
-            }
+            }));
         }
-        Ok(())
     }
 
     /// Notes which changes have reached enough disks to count.

@@ -71,7 +71,7 @@ pub fn record_history(plan: &Plan, seed: u64) -> Result<History> {
         if sample_at <= now {
             sample_at += SAMPLE_PERIOD;
             samples.push(simulation.take_sample());
-            control_room.authority.publish_revisions(&mut simulation)?;
+            control_room.authority.publish_revisions(&mut simulation);
             control_room.authority.record_progress(&simulation);
         }
         control_room.connections.serve_requests(&mut simulation);

@@ -6,12 +6,12 @@ use crate::command_services::CommandServices;
 use crate::process::{Process, Role};
 use anyhow::{Context, Result};
 use nexbridge_api::{Acknowledgement, Refusal};
-use nexbridge_commands::UnconfirmedOrder;
+use nexbridge_commands::{AcceptedOrder, UnconfirmedOrder};
 use nexbridge_gateway::view::{
     DELIVERY_TIMEOUT, FleetView, ORDER_CONFIRMATION_TIMEOUT, VerifiedOrder, VerifiedSetpoint,
 };
 use nexbridge_protocol::Node;
-use nexbridge_types::{Instant, Manifest, Power, SecretKey, StopState};
+use nexbridge_types::{Instant, Manifest, Power, SecretKey};
 use std::sync::Arc;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,7 +23,7 @@ pub enum ProcessState {
 
 enum AcceptedCommand {
     Setpoint { sequence: u64 },
-    Order(StopState),
+    Order(AcceptedOrder),
 }
 
 /// A request whose answer waits for the mesh.
@@ -105,11 +105,13 @@ impl Host {
             let acknowledgement = view.handle_setpoint_request(now, node, wall_time, request)?;
             (AcceptedCommand::Setpoint { sequence }, acknowledgement)
         } else {
-            let request = VerifiedOrder::new(parse_json(body), view.get_parameters())?;
-            let state = request.get_order().state;
-            let acknowledgement =
+            let request = match path {
+                "v1/stop" => VerifiedOrder::from_stop(parse_json(body), view.get_parameters())?,
+                _ => VerifiedOrder::from_release(parse_json(body), view.get_parameters())?,
+            };
+            let (order, acknowledgement) =
                 view.handle_order_request(now, node, wall_time, &mut services.stop, request)?;
-            (AcceptedCommand::Order(state), acknowledgement)
+            (AcceptedCommand::Order(order), acknowledgement)
         };
         Ok(PendingAnswer {
             command,
@@ -130,15 +132,18 @@ impl Host {
         let (view, node, services) = process.split_gateway();
         let elapsed = now - pending.accepted_at;
         let mut acknowledgement = pending.acknowledgement.clone();
+        let context = view.build_submission_context(now);
         match pending.command {
             AcceptedCommand::Setpoint { sequence } => {
-                let context = view.build_submission_context(now);
                 acknowledgement.holds_command &= elapsed < DELIVERY_TIMEOUT
                     && context.check_delivery(node, sequence, pending.accepted_at)?;
             }
-            AcceptedCommand::Order(state) => {
-                let outcome = services.stop.check_delivery(state);
-                if !matches!(outcome, Ok(()) | Err(UnconfirmedOrder::Superseded))
+            AcceptedCommand::Order(order) => {
+                let outcome = context.check_order_delivery(&services.stop, order);
+                if !outcome
+                    .as_ref()
+                    .err()
+                    .is_none_or(UnconfirmedOrder::is_final)
                     && elapsed < ORDER_CONFIRMATION_TIMEOUT
                 {
                     return None;
@@ -166,7 +171,7 @@ impl Host {
             let (node, clocks) = (&process.event_loop.node, self.clock.read(now, time_base));
             gateway
                 .view
-                .set_stop_order(local_now, services.stop.get_order());
+                .set_stops(local_now, services.stop.get_summary());
             gateway
                 .view
                 .synchronize_node(local_now, node, clocks.wall_time);
@@ -175,19 +180,6 @@ impl Host {
             if gateway.replace_manifest(&manifest) {
                 (pool.set_manifest(local_now, manifest)).expect("a store in memory cannot fail");
                 self.wake_process(now);
-            }
-        }
-    }
-
-    pub(super) fn date_stop(&mut self, now: Instant, time_base: TimeBase) {
-        if let Some(process) = &mut self.process
-            && let Some(services) = &mut process.commands
-            && self.id.is_gateway()
-        {
-            let (node, local_now) = (&process.event_loop.node, process.clock.read(now));
-            let time = (node.get_fleet_time(local_now)).filter(|_| node.has_established_time());
-            if (services.stop).date_stop(time, &self.secret, || self.clock.read(now, time_base)) {
-                process.event_loop.wake_services(local_now);
             }
         }
     }

@@ -2,7 +2,6 @@
 
 use super::*;
 use nexbridge_api::EventKind::{self, *};
-use nexbridge_types::StopState;
 
 fn list_events(view: &mut FleetView, time_ms: u64) -> Vec<(u64, EventKind)> {
     (view.detect_events(Instant(time_ms * 1000)).iter())
@@ -11,24 +10,11 @@ fn list_events(view: &mut FleetView, time_ms: u64) -> Vec<(u64, EventKind)> {
         .collect()
 }
 
-fn build_order(time_ms: u64, is_stopped: bool) -> StopOrder {
-    let setpoint = build_setpoint(0, 0);
-    StopOrder {
-        fleet_id: setpoint.fleet_id,
-        state: StopState {
-            sequence: time_ms * 1000,
-            is_stopped,
-        },
-        issued_at: FleetTime(time_ms),
-        operator_key: setpoint.operator_key,
-    }
-}
-
 #[test]
 fn every_command_between_two_samples_is_an_event() {
     let mut view = build_view(4_000, Instant(0));
-    view.set_stop_order(Instant(100_000), Some(build_order(100, true)));
-    view.set_stop_order(Instant(200_000), Some(build_order(200, false)));
+    view.set_stops(Instant(100_000), build_stops(Some(100), 0));
+    view.set_stops(Instant(200_000), build_stops(None, 200_000));
     for (time_us, power_w) in [(300_000, 1), (350_000, 1), (400_000, 2)] {
         set_power(&mut view, Instant(time_us), power_w);
     }
@@ -53,7 +39,7 @@ fn stale_figures_of_a_pause_have_the_time_at_which_they_began() {
         now,
         &ServiceEvent::Round(view.round.as_ref().unwrap().report),
     );
-    view.set_stop_order(now, None);
+    view.set_stops(now, Arc::default());
     assert_eq!(
         list_events(&mut view, 180_000),
         [
@@ -69,7 +55,7 @@ fn restart_lists_a_stop_only_if_the_history_lacks_it() {
     for (is_recorded, expected) in [(true, &[][..]), (false, &[(1_000, Stopped)])] {
         let mut view = build_view(4_000, Instant(0));
         view.clock.0 = FleetTime(60_000);
-        view.restore_stop_order(Instant(0), build_order(1_000, true), is_recorded);
+        view.restore_stops(Instant(0), build_stops(Some(1_000), 0), is_recorded);
         assert_eq!(list_events(&mut view, 0), expected);
     }
 }
@@ -78,8 +64,8 @@ fn restart_lists_a_stop_only_if_the_history_lacks_it() {
 fn returning_gateway_lists_a_stop_whose_preceding_release_it_has_missed() {
     let mut view = build_view(4_000, Instant(0));
     view.clock.0 = FleetTime(60_000);
-    view.restore_stop_order(Instant(0), build_order(1_000, true), true);
-    view.set_stop_order(Instant(0), Some(build_order(3_000, true)));
+    view.restore_stops(Instant(0), build_stops(Some(1_000), 0), true);
+    view.set_stops(Instant(0), build_stops(Some(3_000), 0));
     assert_eq!(list_events(&mut view, 0), [(3_000, Stopped)]);
 }
 
@@ -115,7 +101,7 @@ fn list_setpoint_events(
             };
             view.handle_event(now, &ServiceEvent::Round(report));
         }
-        view.set_stop_order(now, None);
+        view.set_stops(now, Arc::default());
         events.extend(view.detect_events(now));
     }
     events.retain(|event| [SetpointChanged, SetpointExpired].contains(&event.kind));
@@ -201,5 +187,16 @@ fn end_of_a_shortfall_names_the_last_command_that_the_fleet_has_missed() {
         let phases = [[(15, 45_000, 30_000), (15, 50_000, 30_000)], last_phases];
         let messages = list_shortfall_messages(phases.as_flattened());
         assert_eq!(messages[1..], [format!("{expected}. {summary}")]);
+    }
+}
+
+#[test]
+fn returning_gateway_lists_a_release_at_its_own_time_unless_no_clock_has_numbered_it() {
+    for (sequence, expected_ms) in [(3_000_000, 3_000), (2_000, 60_000)] {
+        let mut view = build_view(4_000, Instant(0));
+        view.clock.0 = FleetTime(60_000);
+        view.restore_stops(Instant(0), build_stops(Some(1_000), 0), true);
+        view.set_stops(Instant(0), build_stops(None, sequence));
+        assert_eq!(list_events(&mut view, 0), [(expected_ms, Released)]);
     }
 }

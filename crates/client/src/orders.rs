@@ -1,0 +1,168 @@
+//! How a stop and a release reach the gateways. Neither is signed twice, because no clock can refuse it.
+
+use super::issuer::{Command, SignedRequest, build_sample, compute_next_sequence};
+use super::transmission::Transmission;
+use super::{ClientError, Receipt};
+use futures_util::future::join_all;
+use nexbridge_api::{ActiveStop, Status};
+use nexbridge_commands::{CONCURRENCY_WINDOW_MS, MAX_STOP_COUNT};
+use nexbridge_types::Instant;
+
+/// Every JSON parser reads an integer of this many bits exactly.
+const NONCE_BIT_COUNT: u32 = 53;
+
+/// What the gateways' statuses say about a release that was given at `given_at`.
+#[derive(Default)]
+struct ReleaseTerms {
+    stops: Vec<ActiveStop>,
+    /// Of the stopped gateways. Another one may have a setpoint that follows an earlier release.
+    highest_sequence: u64,
+    /// The fleet time at `given_at` in microseconds, with whether its gateway holds the command.
+    time_us: Option<(bool, u64)>,
+}
+
+impl ReleaseTerms {
+    fn add_status(&mut self, status: Status, given_at: Instant, received_at: Instant) {
+        if status.stop.is_some() {
+            self.highest_sequence = self.highest_sequence.max(status.highest_sequence);
+        }
+        if status.has_fleet_time {
+            let clock = build_sample(status.fleet_time_ms, &(given_at..received_at));
+            let time_us = (status.holds_command, clock.compute_min_time_us(given_at));
+            self.time_us = self.time_us.max(Some(time_us));
+        }
+        // The operator cannot have seen a stop that has arrived while the request was on its way.
+        let min_age_ms =
+            ((received_at - given_at).as_millis() as u64).saturating_sub(CONCURRENCY_WINDOW_MS);
+        for stop in status.stops {
+            if stop.age_ms >= min_age_ms
+                && self.stops.len() < MAX_STOP_COUNT
+                && self.stops.iter().all(|other| other.id != stop.id)
+            {
+                self.stops.push(stop);
+            }
+        }
+    }
+
+    /// It voids the setpoints that were given before the release, and no later one.
+    fn compute_sequence(&self) -> u64 {
+        let (_, time_us) = self.time_us.unwrap_or_default();
+        compute_next_sequence(self.highest_sequence).max(time_us)
+    }
+}
+
+impl Transmission {
+    pub(super) async fn send_order(self) {
+        let request = match self.command {
+            Command::Stop => Some(self.sign_stop()),
+            _ => self.sign_release().await,
+        };
+        let Some(request) = request else {
+            return;
+        };
+        (self.receipts).send_modify(|receipt| receipt.sequence = request.sequence);
+        let send_request = async |index| {
+            let (reply, _) = self.transmitter.post_request(index, &request).await;
+            self.record_reply(index, reply);
+        };
+        join_all((0..self.transmitter.environment.get_gateway_count()).map(send_request)).await;
+        if self.receipts.borrow().may_be_accepted() && matches!(self.command, Command::Stop) {
+            self.end_earlier_holds();
+        }
+    }
+
+    fn sign_stop(&self) -> SignedRequest {
+        let environment = &self.transmitter.environment;
+        let nonce = environment.draw_random_number() >> (u64::BITS - NONCE_BIT_COUNT);
+        (self.transmitter.lock_issuer()).sign_stop(nonce, environment.read_wall_clock())
+    }
+
+    /// Names the stops of all gateways that answer. Without a request, the receipt has the reasons.
+    async fn sign_release(&self) -> Option<SignedRequest> {
+        let mut replies = self.transmitter.request_all_statuses();
+        let mut errors = vec![None; self.transmitter.environment.get_gateway_count()];
+        let mut terms = ReleaseTerms::default();
+        while let Some((index, reply)) = replies.recv().await {
+            match reply {
+                Ok(status) => {
+                    terms.add_status(status, self.origin.given_at, self.transmitter.read_clock())
+                }
+                Err(error) => errors[index] = Some(Err(error)),
+            }
+        }
+        let mut issuer = self.transmitter.lock_issuer();
+        if issuer.command_count != self.origin.number {
+            errors.fill(Some(Err(ClientError::NotSent(
+                "a later command has replaced it",
+            ))));
+        }
+        if errors.iter().all(Option::is_some) {
+            (self.receipts).send_modify(|receipt: &mut Receipt| receipt.replies = errors);
+            return None;
+        }
+        let stop_ids = terms.stops.iter().map(|stop| stop.id.into()).collect();
+        let request = issuer.sign_release(terms.compute_sequence(), stop_ids);
+        (self.receipts).send_modify(|receipt| receipt.named_stops = terms.stops);
+        Some(request)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_api::StopId;
+
+    /// A gateway at fleet time 100 s, with one stop for each age.
+    fn build_status(ages_ms: &[u64], has_fleet_time: bool) -> Status {
+        let build_stop = |&age_ms| ActiveStop {
+            id: StopId([(age_ms / 100) as u8; 16]),
+            age_ms,
+            ..ActiveStop::default()
+        };
+        Status {
+            stop: ages_ms.first().map(build_stop),
+            stops: ages_ms.iter().map(build_stop).collect(),
+            highest_sequence: 7_000,
+            fleet_time_ms: 100_000,
+            has_fleet_time,
+            ..Status::default()
+        }
+    }
+
+    #[test]
+    fn release_names_the_stops_of_all_gateways_but_none_that_arrived_after_it() {
+        let mut terms = ReleaseTerms::default();
+        for ages_ms in [[5_000, 700], [5_000, 900]] {
+            terms.add_status(build_status(&ages_ms, true), Instant(0), Instant(1_000_000));
+        }
+        let ages_ms = Vec::from_iter(terms.stops.iter().map(|stop| stop.age_ms));
+        assert_eq!(ages_ms, [5_000, 900]);
+    }
+
+    #[test]
+    fn release_takes_no_sequence_from_an_unchecked_clock_and_no_time_after_it_was_given() {
+        for (has_fleet_time, expected) in [(true, 99_000_000), (false, 8_000)] {
+            let mut terms = ReleaseTerms::default();
+            let (given_at, received_at) = (Instant(5_000_000), Instant(6_000_000));
+            terms.add_status(
+                build_status(&[5_000], has_fleet_time),
+                given_at,
+                received_at,
+            );
+            assert_eq!(terms.compute_sequence(), expected);
+        }
+    }
+
+    #[test]
+    fn release_outranks_no_setpoint_that_follows_another_release_while_sequences_are_ahead() {
+        let mut terms = ReleaseTerms::default();
+        for (ages_ms, highest_sequence) in [(&[5_000][..], 900_000_000), (&[], 900_002_000)] {
+            let status = Status {
+                highest_sequence,
+                ..build_status(ages_ms, true)
+            };
+            terms.add_status(status, Instant(0), Instant(400_000));
+        }
+        assert_eq!(terms.compute_sequence(), 900_001_000);
+    }
+}

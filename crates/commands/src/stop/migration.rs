@@ -1,0 +1,83 @@
+//! The orders of the versions up to 0.3.0, in which a release ended the stops with a lower sequence and no later date.
+//!
+//! A node can return with such a stop at any time after the upgrade, so those releases stay in the register. They end
+//! no stop that a gateway has accepted since.
+
+use super::entry::{Claim, Countersignature, Entry};
+use super::order::{Order, StopOrder};
+use nexbridge_types::keys::SignerKey;
+use nexbridge_types::signed::Signature;
+use nexbridge_types::{Encoded, FleetTime, Signed};
+use serde::{Deserialize, Serialize};
+
+/// A file without it is one signed order, as the versions up to 0.2.0 stored it.
+const PREFIX: &[u8] = b"nexbridge stop orders v2\n";
+const STATEMENT_DOMAIN: &[u8] = b"nexbridge stop statement v1\0";
+
+/// What a gateway of version 0.3.0 has stated. Only `Countersigned` and `AcceptedAt` still have an effect.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DatedClaim {
+    Countersigned,
+    Attested,
+    Witnessed,
+    /// Corrects the date of a stop.
+    AcceptedAt(FleetTime),
+    ReleasedAt(FleetTime),
+    AcceptedUnder(u64),
+}
+
+impl DatedClaim {
+    pub fn to_signed_bytes(self, order: &Order) -> Vec<u8> {
+        let order_bytes = match order {
+            Order::Stop(order) => order.get_bytes(),
+            Order::Release(_) => &[],
+        };
+        postcard::to_extend(&self, [STATEMENT_DOMAIN, order_bytes].concat())
+            .expect("encoding into a Vec is infallible")
+    }
+}
+
+#[derive(Deserialize)]
+struct DatedEntry {
+    order: Signed<StopOrder>,
+    endorsements: Vec<(DatedClaim, SignerKey, Signature)>,
+    is_certified: bool,
+}
+
+/// Returns the entries of an earlier version's file, unverified, each with whether it was valid without its key.
+pub fn decode_dated_entries(content: &[u8]) -> postcard::Result<Vec<(Entry, bool)>> {
+    let entries = match content.strip_prefix(PREFIX) {
+        // The fields after the entries served only to correct dates.
+        Some(content) => postcard::take_from_bytes(content)?.0,
+        None => vec![DatedEntry {
+            order: postcard::from_bytes(content)?,
+            endorsements: Vec::new(),
+            is_certified: true,
+        }],
+    };
+    let convert_endorsement = |(claim, gateway_key, signature)| Countersignature {
+        claim: Claim::Dated(claim),
+        gateway_key,
+        signature,
+    };
+    let convert_entry = |dated: DatedEntry| {
+        let order = Order::Stop(Encoded::new(dated.order.value));
+        let countersignatures = dated.endorsements.into_iter().map(convert_endorsement);
+        let entry = Entry::new(order, dated.order.signature, countersignatures.collect());
+        (entry, dated.is_certified)
+    };
+    Ok(entries.into_iter().map(convert_entry).collect())
+}
+
+pub fn is_ended_by_date(stop: &Entry, release: &StopOrder) -> bool {
+    let Some(order) = stop.order.get_stop() else {
+        return false;
+    };
+    let corrections = (stop.get_countersignatures().iter()).filter_map(|own| match own.claim {
+        Claim::Dated(DatedClaim::AcceptedAt(time)) => Some(time),
+        _ => None,
+    });
+    stop.iterate_acceptances().next().is_none()
+        && order.sequence < release.sequence
+        && corrections.fold(order.issued_at, Ord::max) <= release.issued_at
+}

@@ -1,0 +1,53 @@
+# A release names the stops that it ends
+
+## Problem
+
+Stops, releases and setpoints shared one sequence, which was a clock reading, and a stop had to be accepted from any clock.
+The register therefore guessed which order had come first, and each bug added a guess that repaired one: six kinds of
+claims, three undated slots, a second signature that confirmed a date, and dates for the removal of keys. Nine known issues
+remained in it. One stop from a fast clock also put every later setpoint into the mode "sequences are ahead".
+
+## Decision
+
+A stop has an id, a release lists ids, and the fleet is stopped while a stop is named by no valid release.
+[The manual](../docs/protocol.md#the-stop) has the rules. The state is a function of the orders and the keys, with no local
+memory, so nodes that have exchanged their orders agree.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| The id | A new random field, which changes every client's signed bytes | The hash of 0.3.0's bytes. `sequence` becomes a nonce, of 53 random bits in our client |
+| What voids the setpoints before a stop | A floor that the accepting gateway signs. A paused gateway would sign it late, and end a hold that followed the release | A sequence in the release, from the time at which it was given. Without a checked clock it is just above the highest. It can become a rank when setpoints get one |
+| Which stops a release names | All in the replies. A slow reply can contain a stop that was given after the release | Those whose age on the gateway's monotonic clock shows that they came first |
+| A certificate after a change of the gateways | Each node remembers that it has seen one. A gateway that was down, or a second one that joins the only one, then revives every stop of a removed key | A vote names its set of gateways, and a majority of any set counts. The current gateways sign again |
+| When a gateway may certify | Once it has heard from most sites after its start. A gateway majority that is cut off later could still release with a removed key, which 0.3.0 prevented by dates | While its round counts most sites. The price: with half of the sites down, a release works but is not `delivered` |
+| The exchange | The whole register after each change, as before. The releases only grow | Changed entries, and a digest in each session. Releases go in windows of 128, and stops never wait |
+| The files of 0.3.0 | Keep only "stopped or not". A site that had been down since an old stop would stop the fleet on its return | Old releases and their countersignatures stay, and end only old stops |
+| A release without a stop | Store it, and end the holds, as before | It changes nothing. Ordering it against setpoints was the last use of dates |
+
+Two costs are accepted. A removed key can stop the fleet through a gateway that has missed the removal, and status names that
+key. And the stolen keys of a former gateway majority, with a removed operator key and a dishonest site, can release a stop that
+predates the removal, which is a known issue.
+
+## What went wrong on the way
+
+- The initiator called the fleet active if it held a setpoint above the stop's sequence. Without that sequence, every stopped
+  site would have left service. A node now notes which setpoint it held when it was stopped.
+- A client ended a hold for a cut-off gateway's stop if that had a higher sequence. It now does so if that gateway had
+  taken the hold before.
+
+## Model check
+
+`crates/commands/src/stop/model_check.rs` runs the production service, with real signatures and its stored file as the state, on three
+gateways and one node for most sites. After every step it lets all nodes exchange everything, and checks that they agree, that no
+delivered release lapses, and that no delivered stop ends without a release of a valid key. Each model removes a key.
+
+| Model | States |
+|---|---|
+| A stop at any time, a release, a lost disk | 663,619 |
+| A stop from the start, two releases | 298,356 |
+| A gateway is replaced, after or before the removal | 71,386 and 951,039 |
+| One gateway becomes three | 392 and 17,141 |
+| Three become one | 12,178 and 6,129 |
+
+All hold. The check fails, as it must, if a starting gateway does not wait for the sites, or if a removal counts without them.
+It assumes that a removal has reached a majority of every earlier set of gateways, and that the sites keep their disks.
