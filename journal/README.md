@@ -96,6 +96,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 ## Measurements and reviews
 
 - [Where the time goes](where-the-time-goes.md)
+- [Counting every setpoint, and bounding a fault's cost](true-figure.md)
 - [The baseline](baseline.md)
 - [Runs of release 0.1.0](release-0.1.0-runs.md)
 - [From 50 to 1,000 machines](scale-runs.md)
