@@ -21,4 +21,5 @@ pub(crate) mod routes;
 mod uplink;
 
 pub use log_replicas::{LogReplica, LogReplicaKey};
+pub use routes::build_distance_announcement;
 pub use uplink::{Event, Uplink};

@@ -18,6 +18,11 @@ pub(crate) fn compute_standby_distance(parameters: &FleetParameters) -> u32 {
     2 * parameters.site_diameter + 16
 }
 
+/// Tells `peer` the sender's hop count to a gateway.
+pub fn build_distance_announcement(peer: NodeId, distance: u32) -> ServiceOutput {
+    Message::Distance(distance).build_output(peer)
+}
+
 #[derive(Clone, Copy)]
 struct Neighbor {
     is_up: bool,
@@ -165,7 +170,7 @@ impl Routes {
         self.is_changed = outdated.is_some();
         let (peer, neighbor) = outdated?;
         neighbor.announced_distance = self.distance;
-        Some(Message::Distance(self.distance).build_output(*peer))
+        Some(build_distance_announcement(*peer, self.distance))
     }
 
     /// A new header proves that a gateway is reachable, so no count is in progress.

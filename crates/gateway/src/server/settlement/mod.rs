@@ -3,8 +3,6 @@
 mod archive;
 mod checksum;
 mod disk;
-#[cfg(test)]
-mod load_test;
 pub(super) mod routes;
 mod rows;
 mod scrubber;

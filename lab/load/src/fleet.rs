@@ -1,0 +1,192 @@
+//! Creates the fleet, and starts its network, gateways and entry sites.
+
+use crate::Arguments;
+use crate::entry_site::spawn_entry_site;
+use crate::report::{GatewayUsage, Save};
+use crate::virtual_site::VirtualSite;
+use anyhow::{Context, Result};
+use nexbridge_fleet::generate::GeneratedFleet;
+use nexbridge_fleet::{
+    FleetSettings, FleetSpecification, NodeLaunch, NodeSettings, ProcessSet, Role,
+    build_node_command, create_fleet_directory,
+};
+use nexbridge_node::read_wall_clock;
+use nexbridge_runner::emulator::{Emulator, LinkModel};
+use nexbridge_scenario::{Delivery, GeneratorOptions, NetworkModel, Settings, generate_scenario};
+use nexbridge_settlement::Schedule;
+use nexbridge_types::{Manifest, NodeId, NodeManifest};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::sync::mpsc::{Receiver, channel};
+
+const EMULATOR_THREAD_COUNT: usize = 2;
+
+/// Applies the same conditions to every link.
+struct UniformLinks(NetworkModel, SmallRng);
+
+impl LinkModel for UniformLinks {
+    fn route_datagram(&mut self, _: std::time::Instant, _: usize, _: usize) -> Delivery {
+        (self.0).route_datagram(&mut self.1, 0.0, NodeId(0), NodeId(1))
+    }
+}
+
+/// Dropping it kills the gateways. The entry sites end with the process.
+pub struct Fleet {
+    pub schedule: Schedule,
+    pub emulator: Emulator,
+    /// The index of an id is its node index in the emulator.
+    node_ids: Vec<NodeId>,
+    gateways: ProcessSet<NodeId>,
+}
+
+impl Fleet {
+    pub fn start(arguments: &Arguments, directory: &Path) -> Result<(Self, Receiver<Save>)> {
+        let settings = Settings {
+            loss_percent: arguments.loss_percent,
+            round_trip_ms: arguments.round_trip_ms,
+            jitter_ms: arguments.jitter_ms,
+            ..Settings::default()
+        };
+        let scenario = generate_scenario(&GeneratorOptions {
+            site_count: arguments.sites,
+            ..GeneratorOptions::default()
+        })?;
+        let specification = FleetSpecification {
+            sites: Vec::from_iter(scenario.sites.iter().map(|site| (site.id, site.nameplate))),
+            links: scenario.links,
+            gateway_count: settings.gateway_count,
+            settings: FleetSettings {
+                settlement_interval_s: arguments.interval,
+                ..FleetSettings::new(read_wall_clock(None))
+            },
+            key_seed: Some(rand::random()),
+        };
+        let site_ids = specification.sites.iter().map(|(id, _)| *id);
+        let gateway_ids = (0..settings.gateway_count).map(NodeId::from_gateway_index);
+        let node_ids = Vec::from_iter(site_ids.chain(gateway_ids));
+        let models = (0..EMULATOR_THREAD_COUNT).map(|_| {
+            let model = NetworkModel::new(&settings, &[], rand::random());
+            UniformLinks(model, SmallRng::from_os_rng())
+        });
+        let emulator = Emulator::start(node_ids.len(), models.collect(), None)?;
+
+        let addresses = emulator.get_addresses();
+        let get_index = |id| node_ids.binary_search(&id).expect("`id` is a member");
+        let get_address = |id| Some(addresses.get_relay_address(get_index(id)).into());
+        let get_listen_address = |id| addresses.get_listen_address(get_index(id)).into();
+        let generated = specification.generate_fleet(get_address)?;
+        let created = create_fleet_directory(&directory.join("fleet"), &specification, |id| {
+            let launch = NodeLaunch {
+                listen: get_listen_address(id),
+                role: Role::Gateway {
+                    http: (Ipv4Addr::LOCALHOST, 0).into(),
+                },
+            };
+            NodeSettings {
+                address: get_address(id),
+                launch: id.is_gateway().then_some(launch),
+            }
+        })?;
+
+        let default_program = std::env::current_exe()?.with_file_name("nexbridged");
+        let program = arguments.program.as_ref().unwrap_or(&default_program);
+        let mut gateways = ProcessSet::new()?;
+        for (id, launch) in &created.nodes {
+            let mut command = build_node_command(program, &created.directory, *id, launch);
+            command.stderr(File::create(directory.join(format!("{id}.log")))?);
+            gateways.spawn(*id, command)?;
+        }
+
+        let (save_sender, save_receiver) = channel();
+        for (manifest, sites) in build_entry_sites(&generated) {
+            let id = manifest.member.id;
+            let secret = &generated.secrets[get_index(id)];
+            let listen = get_listen_address(id);
+            spawn_entry_site((manifest, secret), listen, sites, save_sender.clone())?;
+        }
+        let fleet = Self {
+            schedule: Schedule::new(&generated.manifest.parameters),
+            emulator,
+            node_ids,
+            gateways,
+        };
+        Ok((fleet, save_receiver))
+    }
+
+    pub fn get_node_index(&self, id: NodeId) -> usize {
+        self.node_ids.binary_search(&id).expect("`id` is a member")
+    }
+
+    /// Omits a gateway that has exited.
+    pub fn read_gateway_usages(&self) -> BTreeMap<NodeId, GatewayUsage> {
+        let read_usage = |id: &NodeId| {
+            let usage = GatewayUsage::read(self.gateways.get_process_id(id)?);
+            Some((*id, usage.ok()?))
+        };
+        self.gateways.list_keys().filter_map(read_usage).collect()
+    }
+
+    /// The leader is the gateway that has sent the most since the emulator's last statistics.
+    pub fn kill_leader(&mut self) -> Result<NodeId> {
+        let sent_bytes = self.emulator.take_statistics()?.sent_bytes;
+        let leader = (self.gateways.list_keys().copied())
+            .max_by_key(|id| sent_bytes[self.get_node_index(*id)])
+            .context("no gateway runs")?;
+        self.gateways.kill(&[leader]);
+        Ok(leader)
+    }
+}
+
+/// Returns the member indexes of each gateway's entry sites.
+fn list_entry_indexes(manifest: &Manifest, excerpts: &[NodeManifest]) -> Vec<Vec<usize>> {
+    let gateways = (excerpts.iter()).filter(|excerpt| excerpt.member.id.is_gateway());
+    let list_indexes = |gateway: &NodeManifest| {
+        let sites = (gateway.neighbors.iter()).filter(|neighbor| !neighbor.id.is_gateway());
+        Vec::from_iter(sites.filter_map(|site| manifest.find_member_index(site.id)))
+    };
+    gateways.map(list_indexes).collect()
+}
+
+/// Returns the manifest of each entry site, and the sites for which it is the nearest one.
+fn build_entry_sites(fleet: &GeneratedFleet) -> Vec<(NodeManifest, Vec<VirtualSite>)> {
+    let manifest = &fleet.manifest;
+    let excerpts = manifest.build_node_manifests();
+    let entry_indexes = list_entry_indexes(manifest, &excerpts);
+    let mut entry_sites = BTreeMap::new();
+    for indexes in &entry_indexes {
+        for (rank, &index) in indexes.iter().enumerate() {
+            // A link to an entry site of each other gateway replaces the paths through the omitted sites.
+            let mut excerpt = excerpts[index].clone();
+            excerpt.neighbors.retain(|member| member.id.is_gateway());
+            let peers = entry_indexes.iter().filter_map(|others| others.get(rank));
+            let peers = peers.filter(|peer| **peer != index);
+            (excerpt.neighbors).extend(peers.map(|peer| manifest.members[*peer].clone()));
+            excerpt.neighbors.sort_by_key(|member| member.id);
+            excerpt.neighbors.dedup_by_key(|member| member.id);
+            entry_sites.insert(index, (excerpt, Vec::new()));
+        }
+    }
+    // A breadth-first search from all entry sites.
+    let mut queue = VecDeque::from_iter(entry_sites.keys().map(|index| (*index, *index)));
+    let mut is_visited = vec![false; excerpts.len()];
+    while let Some((index, entry_index)) = queue.pop_front() {
+        let excerpt = &excerpts[index];
+        if excerpt.member.id.is_gateway() || std::mem::replace(&mut is_visited[index], true) {
+            continue;
+        }
+        let (entry, sites) = (entry_sites.get_mut(&entry_index)).expect("it is an entry site");
+        sites.push(VirtualSite::new(
+            excerpt,
+            fleet.secrets[index].clone(),
+            &entry.member,
+        ));
+        let neighbors = excerpt.neighbors.iter();
+        let indexes = neighbors.filter_map(|neighbor| manifest.find_member_index(neighbor.id));
+        queue.extend(indexes.map(|index| (index, entry_index)));
+    }
+    entry_sites.into_values().collect()
+}
