@@ -6,7 +6,8 @@ pub(super) use salvage::salvage_log;
 
 use super::archive::{Archive, evict_file_pages};
 use super::checksum::{append_checksum, build_corruption_error, verify_command};
-use super::rows::{delete_rows, prepare_table, read_values, verify_row, write_value};
+use super::row_buffer::RowBuffer;
+use super::rows::{prepare_table, read_value, verify_row, write_rows};
 use super::state_witness::{StateWitness, derive_witness_key};
 use nexbridge_log::{DurableState, Storage};
 use nexbridge_settlement::gateway::Store;
@@ -19,7 +20,7 @@ use std::ops::Range;
 use std::path::Path;
 
 const DATABASE_NAME: &str = "pool.sqlite";
-/// The keys of the pool are longer than these two.
+/// The keys of the pool are longer than these two. They bypass the [`RowBuffer`].
 const STATE_KEY: &[u8] = b"";
 const WITNESS_KEY_ROW: &[u8] = b"\xFF";
 /// With an exclusive lock, SQLite maps no sparse `-shm` file, whose use on a full disk raises SIGBUS.
@@ -61,7 +62,7 @@ pub(super) fn convert_error(error: rusqlite::Error) -> io::Error {
 }
 
 pub(super) fn read_durable_state(connection: &Connection) -> io::Result<DurableState> {
-    let bytes = read_values(connection, STATE_KEY..&[0], 1)?.pop();
+    let bytes = read_value(connection, STATE_KEY)?;
     (bytes.filter(|bytes| !bytes.is_empty()))
         .map_or(Some(DurableState::default()), |bytes| decode(&bytes))
         .ok_or_else(|| build_corruption_error("the log's state"))
@@ -71,6 +72,8 @@ pub(super) struct DiskStore {
     connection: Connection,
     /// The same file. It must be closed after `connection`, whose lock would end with it.
     database_file: File,
+    rows: RowBuffer,
+    committed_change_count: usize,
     archive: Archive,
     witness: Option<StateWitness>,
     is_current: bool,
@@ -88,6 +91,8 @@ impl DiskStore {
         prepare_table(&mut connection).map_err(convert_error)?;
         File::open(nexbridge_fleet::files::get_parent_directory(directory))?.sync_all()?;
         Ok(Self {
+            rows: RowBuffer::open(&connection)?,
+            committed_change_count: 0,
             connection,
             database_file: File::open(directory.join(DATABASE_NAME))?,
             archive: Archive::new(directory.join("archive")),
@@ -104,12 +109,11 @@ impl DiskStore {
         fleet_id: FleetId,
         secret: &SecretKey,
     ) -> io::Result<()> {
-        let state = self.get(STATE_KEY)?.unwrap_or_default();
+        let state = read_value(&self.connection, STATE_KEY)?.unwrap_or_default();
         let key = derive_witness_key(fleet_id, secret);
-        let stored_key = self
-            .get(WITNESS_KEY_ROW)?
-            .and_then(|bytes| bytes.try_into().ok());
-        self.put(WITNESS_KEY_ROW, &key)?;
+        let stored_key =
+            read_value(&self.connection, WITNESS_KEY_ROW)?.and_then(|bytes| bytes.try_into().ok());
+        self.write_own_row(WITNESS_KEY_ROW, &key)?;
         match StateWitness::open(memory_directory, key, stored_key, &state) {
             Ok((witness, is_current)) => {
                 self.witness = Some(witness);
@@ -140,6 +144,23 @@ impl DiskStore {
             .move_commands(&self.connection, current_period, applied_index)
     }
 
+    /// Returns the number of changes of rows that were committed since the last call.
+    pub fn take_change_count(&mut self) -> usize {
+        std::mem::take(&mut self.committed_change_count)
+    }
+
+    pub fn has_unmerged_rows(&self) -> bool {
+        self.rows.has_unmerged_rows()
+    }
+
+    /// See [`RowBuffer::merge_rows`].
+    pub fn merge_rows(&mut self) -> io::Result<()> {
+        assert!(self.connection.is_autocommit(), "the pool has committed");
+        self.begin_transaction()?;
+        self.rows.merge_rows(&self.connection)?;
+        self.commit()
+    }
+
     /// See [`Archive::is_unmounted`].
     pub fn is_archive_unmounted(&self) -> io::Result<bool> {
         self.archive.is_unmounted(&self.connection)
@@ -154,7 +175,12 @@ impl DiskStore {
     pub fn evict_cached_pages(&self) -> io::Result<()> {
         evict_file_pages(&self.database_file);
         self.archive.evict_cached_pages();
+        self.rows.clear_cache();
         (self.connection.execute_batch("PRAGMA shrink_memory")).map_err(convert_error)
+    }
+
+    fn write_own_row(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
+        write_rows(self.begin_transaction()?, [(key.to_vec(), value.to_vec())])
     }
 
     fn begin_transaction(&mut self) -> io::Result<&Connection> {
@@ -178,7 +204,7 @@ impl Storage for DiskStore {
 
     fn write_state(&mut self, state: &DurableState) -> io::Result<()> {
         let state = encode(state);
-        self.put(STATE_KEY, &state)?;
+        self.write_own_row(STATE_KEY, &state)?;
         // Without the state, no command could be salvaged.
         (self.connection)
             .prepare_cached("INSERT OR REPLACE INTO state_copy VALUES (0, ?1)")
@@ -212,25 +238,29 @@ impl Storage for DiskStore {
 
 impl Store for DiskStore {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.scan(key..&[key, &[0]].concat(), 1)?.pop())
+        self.rows.get_value(&self.connection, key)
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
-        write_value(self.begin_transaction()?, key, value)
+        self.begin_transaction()?;
+        self.rows.put_value(key, value);
+        Ok(())
     }
 
     fn delete_range(&mut self, keys: Range<&[u8]>) -> io::Result<()> {
-        delete_rows(self.begin_transaction()?, keys)
+        self.begin_transaction()?;
+        self.rows.delete_range(&self.connection, keys)
     }
 
     fn scan(&self, keys: Range<&[u8]>, max_count: usize) -> io::Result<Vec<Vec<u8>>> {
-        read_values(&self.connection, keys, max_count)
+        self.rows.scan_values(&self.connection, keys, max_count)
     }
 
     fn commit(&mut self) -> io::Result<()> {
         if self.connection.is_autocommit() {
             return Ok(());
         }
+        self.committed_change_count += self.rows.prepare_commit(&self.connection)?;
         let commit = || {
             self.connection
                 .execute_batch("COMMIT")

@@ -4,6 +4,7 @@ mod archive;
 mod checksum;
 mod disk;
 pub(super) mod routes;
+mod row_buffer;
 mod rows;
 mod scrubber;
 mod service;

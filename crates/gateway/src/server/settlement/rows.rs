@@ -46,6 +46,13 @@ impl Row {
         self.next_key.is_empty() || *self.next_key >= *end
     }
 
+    fn take_pair(&mut self) -> (Vec<u8>, Vec<u8>) {
+        (
+            std::mem::take(&mut self.key),
+            std::mem::take(&mut self.value),
+        )
+    }
+
     fn write(&self, connection: &Connection) -> rusqlite::Result<()> {
         let mut statement = connection
             .prepare_cached("INSERT OR REPLACE INTO pool_rows VALUES (?1, ?2, ?3, ?4)")?;
@@ -73,33 +80,38 @@ fn read_last_row(connection: &Connection, end: &[u8]) -> io::Result<Row> {
     Ok(row)
 }
 
-/// Returns the values of the first `max_count` keys in `keys`.
-pub(super) fn read_values(
+pub(super) fn read_value(connection: &Connection, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+    let row = read_last_row(connection, &build_successor(key))?;
+    Ok((row.key == key).then_some(row.value))
+}
+
+/// Returns the first `max_count` keys in `keys`, each with its value.
+pub(super) fn read_rows(
     connection: &Connection,
     keys: Range<&[u8]>,
     max_count: usize,
-) -> io::Result<Vec<Vec<u8>>> {
-    let mut values = Vec::new();
+) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
+    let mut pairs = Vec::new();
     let mut row = read_last_row(connection, &build_successor(keys.start))?;
     if keys.contains(&&*row.key) && max_count > 0 {
-        values.push(std::mem::take(&mut row.value));
+        pairs.push(row.take_pair());
     }
     let is_complete =
-        |row: &Row, value_count| value_count >= max_count || row.is_last_before(keys.end);
-    if is_complete(&row, values.len()) {
-        return Ok(values);
+        |row: &Row, pair_count| pair_count >= max_count || row.is_last_before(keys.end);
+    if is_complete(&row, pairs.len()) {
+        return Ok(pairs);
     }
     let query = "SELECT * FROM pool_rows WHERE key >= ?1 ORDER BY key";
     let mut statement = connection.prepare_cached(query).map_err(convert_error)?;
     let mut rows = statement.query([&row.next_key]).map_err(convert_error)?;
-    while !is_complete(&row, values.len()) {
+    while !is_complete(&row, pairs.len()) {
         let next_row = rows.next().map_err(convert_error)?.map(Row::parse);
         row = (next_row.transpose()?)
             .filter(|next_row| next_row.key == row.next_key)
             .ok_or_else(build_order_error)?;
-        values.push(std::mem::take(&mut row.value));
+        pairs.push(row.take_pair());
     }
-    Ok(values)
+    Ok(pairs)
 }
 
 /// Checks the row of `key`, or its absence. Returns the length of what was read and the next key, which is empty at the end.
@@ -108,25 +120,42 @@ pub(super) fn verify_row(connection: &Connection, key: &[u8]) -> io::Result<(usi
     Ok((row.value.len(), row.next_key))
 }
 
-pub(super) fn write_value(connection: &Connection, key: &[u8], value: &[u8]) -> io::Result<()> {
-    let mut previous = read_last_row(connection, &build_successor(key))?;
-    let row = Row {
-        key: key.to_vec(),
-        value: value.to_vec(),
-        next_key: std::mem::replace(&mut previous.next_key, key.to_vec()),
-    };
-    if previous.key != key {
-        previous.write(connection).map_err(convert_error)?;
+/// `pairs` holds keys with their values, in ascending order. A run of new keys takes one write per row.
+pub(super) fn write_rows(
+    connection: &Connection,
+    pairs: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>,
+) -> io::Result<()> {
+    let write_row = |row: &Row| row.write(connection).map_err(convert_error);
+    // The next key may still change its `next_key`.
+    let mut unwritten_row: Option<Row> = None;
+    for (key, value) in pairs {
+        let end = build_successor(&key);
+        if let Some(row) = unwritten_row.take_if(|row| !row.is_last_before(&end)) {
+            write_row(&row)?;
+        }
+        let mut previous = match unwritten_row {
+            Some(row) => row,
+            None => read_last_row(connection, &end)?,
+        };
+        let next_key = std::mem::replace(&mut previous.next_key, key.clone());
+        if previous.key != key {
+            write_row(&previous)?;
+        }
+        unwritten_row = Some(Row {
+            key,
+            value,
+            next_key,
+        });
     }
-    row.write(connection).map_err(convert_error)
+    unwritten_row.iter().try_for_each(write_row)
 }
 
-/// `keys` must not start with the empty key.
-pub(super) fn delete_rows(connection: &Connection, keys: Range<&[u8]>) -> io::Result<()> {
+/// Returns the number of deleted rows. `keys` must not start with the empty key.
+pub(super) fn delete_rows(connection: &Connection, keys: Range<&[u8]>) -> io::Result<usize> {
     // A row whose damaged key lies in the range must not vanish unnoticed.
-    let row_count = read_values(connection, keys.clone(), usize::MAX)?.len();
+    let row_count = read_rows(connection, keys.clone(), usize::MAX)?.len();
     if row_count == 0 {
-        return Ok(());
+        return Ok(0);
     }
     let mut previous = read_last_row(connection, keys.start)?;
     previous.next_key = read_last_row(connection, keys.end)?.next_key;
@@ -136,7 +165,7 @@ pub(super) fn delete_rows(connection: &Connection, keys: Range<&[u8]>) -> io::Re
     if outcome.map_err(convert_error)? != row_count {
         return Err(build_order_error());
     }
-    Ok(())
+    Ok(row_count)
 }
 
 /// Creates the table, or adds the next keys and the checksums to that of release 0.2.0, in one transaction.

@@ -24,6 +24,9 @@ use std::{fs, io};
 const MAX_STEP_SITE_MESSAGE_COUNT: usize = 256;
 /// The inputs of this period share one commit, one log entry and one message to each gateway.
 const MIN_STEP_PERIOD: Duration = Duration::from_millis(10);
+/// The store's buffered rows are merged once no step has changed more than `MAX_IDLE_CHANGE_COUNT` for this long.
+const MERGE_DELAY: Duration = Duration::from_secs(2);
+const MAX_IDLE_CHANGE_COUNT: usize = 64;
 const RESTART_DELAY: Duration = Duration::from_secs(5);
 /// A corrupt store is replaced by one with its log, and then by an empty one. Further copies that are
 /// corrupt before they have been current would only fill the disk.
@@ -191,8 +194,10 @@ impl Worker {
         let mut archive_retry_time = earliest_step_time;
         let mut latency = StepLatency::default();
         let mut scrubber = Scrubber::default();
+        let mut merge_time = earliest_step_time;
         loop {
-            let timeout = if self.site_messages.is_empty() {
+            let is_merging = pool.get_store().has_unmerged_rows() && read_clock() >= merge_time;
+            let timeout = if self.site_messages.is_empty() && !is_merging {
                 pool.poll_timeout() - read_clock()
             } else {
                 Duration::ZERO
@@ -247,6 +252,12 @@ impl Worker {
             }
             let start_time = read_clock();
             let status = self.finish_step(&mut pool)?;
+            let store = pool.get_store_mut();
+            if store.take_change_count() > MAX_IDLE_CHANGE_COUNT {
+                merge_time = start_time + MERGE_DELAY;
+            } else if is_merging {
+                store.merge_rows()?;
+            }
             if let Some(period) = status.period
                 && self.site_messages.is_empty()
                 && start_time >= archive_retry_time

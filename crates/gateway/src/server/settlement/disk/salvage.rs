@@ -2,7 +2,7 @@
 
 use super::super::archive::find_command;
 use super::super::checksum::verify_command;
-use super::super::rows::read_values;
+use super::super::rows::read_value;
 use super::{DATABASE_NAME, DiskStore, STATE_KEY, convert_error};
 use nexbridge_log::{DurableState, Storage};
 use nexbridge_settlement::gateway::Store;
@@ -76,8 +76,8 @@ fn read_state(source: &Connection) -> io::Result<DurableState> {
         let content = source.query_row("SELECT content FROM state_copy", [], |row| row.get(0));
         verify_command(0, content.map_err(convert_error)?)
     };
-    let bytes = match read_values(source, STATE_KEY..&[0], 1) {
-        Ok(mut values) => values.pop().unwrap_or_default(),
+    let bytes = match read_value(source, STATE_KEY) {
+        Ok(value) => value.unwrap_or_default(),
         Err(_) => read_copy()?,
     };
     decode(&bytes).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it has no log"))

@@ -1,3 +1,5 @@
+mod row_buffer;
+
 use super::super::scrubber::Scrubber;
 use super::*;
 use nexbridge_fleet::files::read_manifest;
@@ -89,9 +91,8 @@ fn flipped_bit_in_a_key_or_value_is_never_a_wrong_or_absent_row() {
         let mut content = intact.clone();
         content[offset + bit_index / 8] ^= 1 << (bit_index % 8);
         fs::write(&path, content).unwrap();
-        let store = DiskStore::open(directory.path()).unwrap();
         for (key, value) in (0..15).map(build_row) {
-            match store.get(&key) {
+            match DiskStore::open(directory.path()).and_then(|store| store.get(&key)) {
                 Ok(stored) => assert_eq!(stored, Some(value.to_vec()), "bit {bit_index}"),
                 Err(error) => assert_eq!(error.kind(), io::ErrorKind::InvalidData),
             }
@@ -432,7 +433,7 @@ fn disk_stays_current_across_a_rekey_but_its_backup_does_not() {
         store
     };
     let commit_state = |mut store: DiskStore, state: &[u8]| {
-        store.put(STATE_KEY, state).unwrap();
+        store.write_own_row(STATE_KEY, state).unwrap();
         store.uncommitted_state = Some(state.to_vec());
         store.commit().unwrap();
     };
@@ -490,7 +491,13 @@ fn flipped_bit_in_a_page_header_changes_no_result() {
             let mut content = intact.clone();
             content[page_offset + bit_index / 8] ^= 1 << (bit_index % 8);
             fs::write(&path, content).unwrap();
-            let store = DiskStore::open(directory.path()).unwrap();
+            let store = match DiskStore::open(directory.path()) {
+                Ok(store) => store,
+                Err(error) => {
+                    assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+                    continue;
+                }
+            };
             for key in (0..62).map(|byte| [1, byte]) {
                 match store.get(&key) {
                     Ok(value) => assert_eq!(value.as_ref(), expected.get(&key)),
