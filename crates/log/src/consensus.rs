@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::message::{Body, Entry, Suffix};
 use crate::outline::{Marker, Position, build_config, to_raft_id};
+use crate::pipeline::Pipeline;
 use crate::read_index::{ReadReplies, ReadReply};
 use crate::storage::Storage;
 use crate::voters::filter_gateways;
@@ -27,9 +28,8 @@ const MAX_EXTENSION: Duration = Duration::from_secs(15);
 pub(crate) struct Consensus {
     pub node: Node,
     pub deadline: Instant,
-    /// Followers that have not yet received the last `Append` with entries. One at a time bounds the
-    /// link's queue, and lets the entries that accumulate meanwhile share a message.
-    pub busy_followers: GatewaySet,
+    /// By gateway index.
+    pub pipelines: [Pipeline; MAX_GATEWAY_COUNT as usize],
     /// When each peer last sent an `Append` or its reply in the then current term.
     contact_times: [Option<Instant>; MAX_GATEWAY_COUNT as usize],
     /// The sender of the last accepted `Append`, with its term.
@@ -59,7 +59,7 @@ impl Consensus {
         let mut consensus = Self {
             node,
             deadline: now,
-            busy_followers: GatewaySet::default(),
+            pipelines: Default::default(),
             contact_times: Default::default(),
             leader: None,
             votes: GatewaySet::default(),
@@ -268,6 +268,10 @@ impl Consensus {
             {
                 self.read_replies.insert_reply(peer, reply)
             }
+            Body::AppendReceived { is_appended } => {
+                self.pipelines[usize::from(peer)].handle_received(is_appended);
+                self.fill_pipeline(peer, None, context, storage)?;
+            }
             Body::Vote {
                 term,
                 is_granted: true,
@@ -398,8 +402,43 @@ impl Consensus {
         Ok(())
     }
 
-    /// Drops an `Append` to a busy follower, and strips the entries from one that would leave a gap. The
-    /// follower's next reply makes the node send what is missing.
+    /// Sends `peer` the entries after those in flight as far as it has credit. If there are none in flight, it
+    /// starts after `match_index`.
+    fn fill_pipeline(
+        &mut self,
+        peer: u8,
+        mut match_index: Option<u64>,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        if !self.is_leader() {
+            return Ok(());
+        }
+        let last_position = context.state.outline.get_last_position();
+        let (term, pipeline) = (context.state.term, &mut self.pipelines[usize::from(peer)]);
+        match_index.take_if(|_| pipeline.get_in_flight_count() > 0);
+        while let Some(previous_index) = match_index.take().or(pipeline.find_previous_index(term))
+            && previous_index < last_position.index
+        {
+            let suffix = context.read_suffix(storage, previous_index, last_position.index)?;
+            // The first command is damaged. The reply to a later heartbeat repeats the attempt.
+            if suffix.entries.is_empty() {
+                break;
+            }
+            let last_index = suffix.get_last_position().index;
+            pipeline.record_append(term, last_index, suffix.compute_length());
+            let body = Body::Append {
+                term,
+                commit_index: self.node.commit_index().get(),
+                suffix,
+            };
+            context.send(peer, body);
+        }
+        Ok(())
+    }
+
+    /// Strips the entries from an `Append` that would leave a gap. The follower's next reply makes the node
+    /// send what is missing.
     fn send_message(
         &mut self,
         peer: noraft::NodeId,
@@ -431,21 +470,13 @@ impl Consensus {
                 entries,
                 ..
             } => {
+                let is_busy = self.pipelines[usize::from(peer)].get_in_flight_count() > 0;
+                if !entries.is_empty() && (is_busy || has_previous_entry) {
+                    let match_index = entries.prev_position().index.get();
+                    return self.fill_pipeline(peer, Some(match_index), context, storage);
+                }
                 let last_index = entries.last_position().index.get();
-                let mut previous_index = last_index;
-                if !entries.is_empty() && self.busy_followers.contains_index(peer) {
-                    return Ok(());
-                }
-                if !entries.is_empty() && has_previous_entry {
-                    previous_index = entries.prev_position().index.get();
-                }
-                let suffix = context.read_suffix(storage, previous_index, last_index)?;
-                if !suffix.entries.is_empty() {
-                    self.busy_followers.0 |= 1 << peer;
-                } else if previous_index < last_index {
-                    // The first command is damaged. The reply to a later heartbeat repeats the attempt.
-                    return Ok(());
-                }
+                let suffix = context.read_suffix(storage, last_index, last_index)?;
                 Body::Append {
                     term,
                     commit_index: commit_index.get(),

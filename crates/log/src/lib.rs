@@ -13,6 +13,7 @@ mod message;
 #[cfg(test)]
 mod model_check;
 mod outline;
+mod pipeline;
 mod read_index;
 mod recovery;
 mod repair;

@@ -32,7 +32,7 @@ impl Transmit {
             | Body::Fetched(..)
             | Body::RepairRequest { .. }
             | Body::RepairReply(_)
-            | Body::AppendReceived => true,
+            | Body::AppendReceived { .. } => true,
             Body::Probe { .. }
             | Body::RequestVote { .. }
             | Body::Vote { .. }
@@ -79,8 +79,11 @@ pub(crate) enum Body {
         commit_index: u64,
         suffix: Suffix,
     },
-    /// Lets the leader send the next `Append` that has entries.
-    AppendReceived,
+    /// Returns the credit of an `Append` that has entries.
+    AppendReceived {
+        /// Whether the sender's log now has those entries.
+        is_appended: bool,
+    },
     AppendReply {
         term: u64,
         last_position: Position,
@@ -153,6 +156,15 @@ impl Entry {
 }
 
 impl Suffix {
+    /// Returns the bytes of its commands.
+    pub fn compute_length(&self) -> usize {
+        let get_length = |entry: &Entry| match entry {
+            Entry::Marker(_) => 0,
+            Entry::Command(command) => command.len(),
+        };
+        self.entries.iter().map(get_length).sum()
+    }
+
     pub fn get_last_position(&self) -> Position {
         self.entries
             .iter()

@@ -160,7 +160,10 @@ impl World {
     fn finish_step(&mut self, index: usize) {
         self.check_invariants(index);
         while let Some(transmit) = self.replicas[index].poll_transmit() {
-            let is_immediate = matches!(transmit.message.0, Body::Status(_) | Body::AppendReceived);
+            let is_immediate = matches!(
+                transmit.message.0,
+                Body::Status(_) | Body::AppendReceived { .. }
+            );
             let envelope = (index as u8, transmit.peer, transmit.message);
             if is_immediate {
                 self.deliver_message(&envelope);
@@ -343,6 +346,7 @@ impl World {
 fn explore_states(budget: Budget, revisions: Revisions) -> usize {
     let start = World::new(budget, revisions);
     let mut has_final_voters = false;
+    let mut max_pipeline_depth = 0;
     let backups = start.disks.clone();
     let is_subset = |a: &[u64], b: &[u64]| {
         a.len() <= b.len() && a.iter().all(|key| b.binary_search(key).is_ok())
@@ -363,6 +367,8 @@ fn explore_states(budget: Budget, revisions: Revisions) -> usize {
         }
         state_count += 1;
         has_final_voters |= world.has_final_voters();
+        max_pipeline_depth = (world.replicas.iter().map(Replica::get_pipeline_depth))
+            .fold(max_pipeline_depth, usize::max);
         for next in successors {
             let keys = Vec::from_iter(next.messages.keys().copied());
             let visited = message_sets.entry(next.compute_fingerprint()).or_default();
@@ -377,6 +383,11 @@ fn explore_states(budget: Budget, revisions: Revisions) -> usize {
         has_final_voters,
         "no execution commits the voters {:#b}",
         revisions[1]
+    );
+    assert!(
+        max_pipeline_depth >= budget.proposal_count.into(),
+        "no execution has all {} proposals in flight",
+        budget.proposal_count
     );
     state_count
 }
@@ -399,6 +410,16 @@ fn one_bad_disk_changes_no_committed_entry_and_gives_no_term_two_leaders() {
         println!("{budget}: {state_count} states");
         assert!(state_count > 1_000);
     }
+}
+
+#[test]
+fn several_appends_in_flight_change_no_committed_entry() {
+    let budget = Budget {
+        proposal_count: 2,
+        ..Budget::default()
+    };
+    let state_count = explore_states(budget, [0b111; 2]);
+    println!("{state_count} states");
 }
 
 fn explore_voter_change(revisions: Revisions, faults: Budget) {

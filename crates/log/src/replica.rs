@@ -4,6 +4,7 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::message::{Body, Message, Status, Transmit};
 use crate::outline::Outline;
+use crate::pipeline::Pipeline;
 use crate::read_index::ReadIndex;
 use crate::recovery::{Recovery, Step};
 use crate::repair::Repair;
@@ -243,7 +244,9 @@ impl Replica {
             Phase::Recovering(recovery) => {
                 recovery.handle_new_session(now, peer, &mut self.context)
             }
-            Phase::Running(consensus) => consensus.busy_followers.0 &= !(1 << peer),
+            Phase::Running(consensus) => {
+                consensus.pipelines[usize::from(peer)] = Pipeline::default()
+            }
         }
     }
 
@@ -258,16 +261,12 @@ impl Replica {
         if !context.membership.gateways.contains_index(peer) {
             return Ok(());
         }
-        match (&message.0, &mut self.phase) {
-            (Body::Append { suffix, .. }, _) if !suffix.entries.is_empty() => {
-                context.send(peer, Body::AppendReceived)
+        let appended_position = match &message.0 {
+            Body::Append { suffix, .. } if !suffix.entries.is_empty() => {
+                Some(suffix.get_last_position())
             }
-            // A peer that probes has restarted, even if its link has not.
-            (Body::AppendReceived | Body::Probe { .. }, Phase::Running(consensus)) => {
-                consensus.busy_followers.0 &= !(1 << peer)
-            }
-            _ => {}
-        }
+            _ => None,
+        };
         match (message.0, &mut self.phase) {
             (
                 Body::Probe {
@@ -276,7 +275,11 @@ impl Replica {
                 },
                 phase,
             ) => {
+                // A peer that probes has restarted, even if its link has not.
                 context.repair.busy_peers.0 &= !(1 << peer);
+                if let Phase::Running(consensus) = phase {
+                    consensus.pipelines[usize::from(peer)] = Pipeline::default();
+                }
                 context.store_incarnation(peer, new_incarnation, storage)?;
                 let is_resuming = matches!(phase, Phase::Resuming(_));
                 let own_incarnation = context.get_incarnation(context.own_index);
@@ -317,6 +320,10 @@ impl Replica {
             (body, Phase::Running(consensus)) => {
                 consensus.handle_message(now, peer, &body, context, storage)?
             }
+        }
+        if let Some(position) = appended_position {
+            let is_appended = context.state.outline.contains(position);
+            context.send(peer, Body::AppendReceived { is_appended });
         }
         self.advance_phase(now, storage)
     }
@@ -383,6 +390,18 @@ impl Replica {
         )
     }
 
+    /// Returns the largest number of `Append`s with entries that are in flight to one follower.
+    pub(crate) fn get_pipeline_depth(&self) -> usize {
+        let Phase::Running(consensus) = &self.phase else {
+            return 0;
+        };
+        (consensus
+            .pipelines
+            .iter()
+            .map(Pipeline::get_in_flight_count))
+        .fold(0, usize::max)
+    }
+
     /// Omits the timers.
     pub(crate) fn hash_state(&self, hasher: &mut impl std::hash::Hasher) {
         use std::hash::Hash;
@@ -404,7 +423,7 @@ impl Replica {
                     node.voted_for(),
                     node.commit_index(),
                     match_indexes,
-                    consensus.busy_followers,
+                    &consensus.pipelines,
                     consensus.get_granted_votes(),
                     &consensus.read_replies,
                 )

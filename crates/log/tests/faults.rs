@@ -1,6 +1,8 @@
 //! Runs replicas under seeded faults. Any message may arrive late, also after a restart of either end.
 
-use nexbridge_log::{Membership, MemoryStorage, Message, Replica, State, Storage};
+use nexbridge_log::{
+    MAX_COMMAND_LENGTH, Membership, MemoryStorage, Message, Replica, State, Storage,
+};
 use nexbridge_types::service::MAX_RELIABLE_MESSAGE_LENGTH;
 use nexbridge_types::{GatewaySet, Instant};
 use rand::{Rng, SeedableRng};
@@ -229,6 +231,22 @@ fn committed_entries_survive_restarts_and_one_bad_disk_at_a_time() {
         }
         cluster.assert_progress();
     }
+}
+
+#[test]
+fn leader_has_several_megabytes_in_flight_per_round_trip() {
+    let mut cluster = Cluster::new(0, 3);
+    cluster.assert_progress();
+    cluster.delays[0] = Duration::from_millis(200);
+    let is_leader = |replica: &Replica| replica.get_leader_term().is_some();
+    let slot = (cluster.replicas.iter().flatten().position(is_leader)).unwrap();
+    let leader = cluster.replicas[slot].as_mut().unwrap();
+    for _ in 0..80 {
+        let command = vec![0; MAX_COMMAND_LENGTH];
+        (leader.propose(cluster.now, command, &mut cluster.disks[slot])).unwrap();
+    }
+    // Four round trips. A single message per round trip would carry 28 of these commands.
+    assert!(cluster.run_for(2) >= 80);
 }
 
 #[test]
