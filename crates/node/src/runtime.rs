@@ -137,6 +137,11 @@ impl Runtime {
         self.services.push(service);
     }
 
+    /// Returns a socket on the node's port that receives the datagrams of [`nexbridge_protocol::bulk`] instead of the node.
+    pub fn open_bulk_socket(&self) -> io::Result<mio::net::UdpSocket> {
+        self.socket.open_bulk_socket()
+    }
+
     pub fn get_sum_history(&self) -> nexbridge_protocol::SumHistory {
         self.event_loop.node.get_sum_history()
     }

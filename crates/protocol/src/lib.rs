@@ -3,6 +3,7 @@
 //! A [`Node`] is one site or gateway. The caller feeds it through `handle_*` and drains it through
 //! `poll_*`, with real sockets and clocks or with simulated ones.
 
+pub mod bulk;
 mod command;
 mod context;
 mod counters;
@@ -19,7 +20,6 @@ pub use counters::Counters;
 pub use event_log::EventLog;
 pub use fleet_clock::{ClockReading, SavedClock, TimeHint, TimeSource};
 pub use flood::{SetpointError, SetpointStatus};
-pub use link::Stream;
 #[cfg(feature = "frame-filter")]
 pub use node::FrameFilter;
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};

@@ -16,7 +16,8 @@ use crate::world::{World, encode_address};
 use nexbridge_api::{Acknowledgement, Status};
 use nexbridge_battery::ChargeOffset;
 use nexbridge_battery_simulator::{BatteryBank, Misbehavior};
-use nexbridge_node::Peripherals;
+use nexbridge_node::{Peripherals, Socket};
+use nexbridge_protocol::bulk::BULK_DATAGRAM_TAG;
 use nexbridge_protocol::{Direction, EventLog};
 use nexbridge_scenario::NodeChange;
 use nexbridge_scenario::traces::OpeningRow;
@@ -156,8 +157,8 @@ impl Host {
                             time_base.to_seconds(now),
                         );
                     }
-                    Some(Role::Gateway(_, pool)) => {
-                        directory.pool = pool.get_store().clone();
+                    Some(Role::Gateway(_, settlement)) => {
+                        directory.pool = settlement.pool.get_store().clone();
                         directory.pool.set_current(true);
                     }
                     _ => {}
@@ -193,7 +194,7 @@ impl Host {
 
     pub fn take_snapshot(&mut self) {
         let pool = match self.process.as_ref().map(|process| &process.role) {
-            Some(Role::Gateway(_, pool)) => Some(pool.get_store().clone()),
+            Some(Role::Gateway(_, settlement)) => Some(settlement.pool.get_store().clone()),
             _ => None,
         };
         self.disk.take_snapshot(pool);
@@ -201,9 +202,10 @@ impl Host {
 
     pub fn submit_prices(&mut self, now: Instant, prices: &Signed<PriceList>) {
         if let Some(process) = self.process.as_mut().filter(|_| !self.is_paused)
-            && let Role::Gateway(_, pool) = &mut process.role
+            && let Role::Gateway(_, settlement) = &mut process.role
         {
-            pool.submit_prices(process.clock.read(now), prices.clone())
+            (settlement.pool)
+                .submit_prices(process.clock.read(now), prices.clone())
                 .expect("the scenario's prices are valid");
             self.wake_at = now;
         }
@@ -352,12 +354,15 @@ impl Host {
             recorder.set_time(world.time_base, now);
             recorder.record(peer, Direction::Received, CaptureKind::Ciphertext, datagram);
         }
+        let (local_now, source) = (process.clock.read(now), encode_address(source_index));
+        if let Role::Gateway(_, settlement) = &mut process.role
+            && datagram.first() == Some(&BULK_DATAGRAM_TAG)
+        {
+            (settlement.peer_links).handle_datagram(local_now, Some(source), datagram);
+            return process.event_loop.wake_services(local_now);
+        }
         // The node counts a dropped datagram.
-        let _ = (process.event_loop.node).handle_datagram(
-            process.clock.read(now),
-            encode_address(source_index),
-            datagram,
-        );
+        let _ = (process.event_loop.node).handle_datagram(local_now, source, datagram);
     }
 
     fn run_pass(&mut self, now: Instant, environment: &mut Environment) {
@@ -383,18 +388,19 @@ impl Host {
             was_written: false,
             polled_energy_wh: None,
         });
+        let mut socket = SimulatedSocket {
+            now,
+            id: self.id,
+            index: self.index,
+            world,
+            outbox: environment.outbox,
+            recorder: self.recorder.as_ref(),
+            traffic: &mut self.traffic,
+            next_sequence: &mut self.next_sequence,
+            rng: &mut self.rng,
+        };
         let peripherals = Peripherals {
-            socket: &mut SimulatedSocket {
-                now,
-                id: self.id,
-                index: self.index,
-                world,
-                outbox: environment.outbox,
-                recorder: self.recorder.as_ref(),
-                traffic: &mut self.traffic,
-                next_sequence: &mut self.next_sequence,
-                rng: &mut self.rng,
-            },
+            socket: &mut socket,
             battery: battery.as_mut(),
             machine: &mut SimulatedMachine {
                 now,
@@ -433,6 +439,11 @@ impl Host {
                 (process.event_loop).run_pass(local_now, peripherals, &mut all)
             }
         };
+        if let Role::Gateway(_, settlement) = &mut process.role {
+            while let Some((transmit, datagram)) = settlement.poll_datagram() {
+                socket.send_datagram(local_now, transmit, &datagram);
+            }
+        }
         if let Some(energy_wh) = battery
             .as_ref()
             .and_then(|battery| battery.polled_energy_wh)

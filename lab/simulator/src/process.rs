@@ -12,7 +12,7 @@ use nexbridge_gateway::view::FleetView;
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{EventLoop, Machine};
 use nexbridge_protocol::Node;
-use nexbridge_settlement::gateway::{MemoryStore, Pool};
+use nexbridge_settlement::gateway::{LinkedPool, PeerLinks, Pool};
 use nexbridge_types::{Instant, NodeManifest, SecretKey};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -23,7 +23,7 @@ const COMMIT_LATENCY_MS: std::ops::RangeInclusive<u64> = 2..=140;
 
 pub enum Role {
     Site(Box<LedgerService>),
-    Gateway(Box<Gateway>, Box<Pool<MemoryStore>>),
+    Gateway(Box<Gateway>, Box<LinkedPool>),
 }
 
 pub struct Process {
@@ -95,8 +95,11 @@ impl Process {
                     directory.pool.clone(),
                 )
                 .expect("a store in memory cannot fail");
+                let peer_links =
+                    PeerLinks::new(local_now, manifest, secret, ChaCha8Rng::from_rng(rng));
+                let settlement = LinkedPool::new(pool, peer_links);
                 (
-                    Role::Gateway(Box::new(gateway), Box::new(pool)),
+                    Role::Gateway(Box::new(gateway), Box::new(settlement)),
                     MembershipService::with_collector(index, manifest.parameters.clone(), handler),
                 )
             }

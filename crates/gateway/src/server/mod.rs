@@ -116,8 +116,9 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         options.secret,
         &options.data_directory,
         manifests.clone(),
-        runtime.get_handle(),
-    )?;
+        &runtime,
+    )
+    .context("cannot start settlement")?;
     let (storage_requests, storage_queue) = mpsc::sync_channel(STORAGE_QUEUE_LENGTH);
     let state = Arc::new(GatewayState {
         clock_offset_path: options.clock_offset_path,

@@ -6,11 +6,12 @@ mod peer_clock;
 mod replay;
 mod sealed;
 mod stream;
+mod window;
 
 pub use handshake::Identity;
 pub use liveness::{Liveness, Wait};
 pub use sealed::{open_message, seal_message};
-pub use stream::{BacklogOverflow, Stream};
+pub use stream::{BacklogOverflow, Stream, StreamLimits};
 
 use crate::wire::DatagramError;
 use crate::wire::datagram::{
@@ -107,6 +108,11 @@ impl Link {
             former_incarnations: Vec::new(),
             peer,
         }
+    }
+
+    /// Accepts the reordering of a link that carries tens of thousands of datagrams a second.
+    pub fn extend_replay_window(&mut self) {
+        self.window.extend();
     }
 
     /// Returns true once after each first session with a new process of the peer.
@@ -311,7 +317,7 @@ impl Link {
         if self.previous.is_none() {
             self.pending
                 .take_if(|pending| pending.session.peer_parameters.incarnation != incarnation);
-            self.window = ReplayWindow::default();
+            self.window.clear();
             self.liveness.reset(now);
             self.peer_clock = PeerClock::default();
             self.has_peer_restarted = true;

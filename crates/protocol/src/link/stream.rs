@@ -3,6 +3,7 @@
 //! Length-prefixed messages form a byte stream, which is cut into numbered segments. The receiver
 //! acknowledges them selectively, and the link's retransmission timer repeats the rest.
 
+use super::window::Window;
 use crate::wire::DatagramError;
 use crate::wire::stream::{MAX_SEQUENCE_SPAN, Segment, StreamAcknowledgement};
 use nexbridge_types::service::{
@@ -10,23 +11,47 @@ use nexbridge_types::service::{
 };
 use nexbridge_types::{Channel, Instant};
 use std::collections::VecDeque;
+use std::time::Duration;
 
-const MAX_SEGMENT_LENGTH: usize = MAX_MESSAGE_LENGTH;
 const PREFIX_LENGTH: usize = size_of::<u32>();
-/// In segments. The window grows with each acknowledged segment and shrinks with each lost one, so that
-/// bulk data does not fill a slow link's queue ahead of dispatch frames.
-const MIN_WINDOW: usize = 4;
-const MAX_WINDOW: usize = 256;
-/// The window keeps growing under the few percent of loss that a link has without congestion.
-const WINDOW_DECREASE_PER_LOSS: usize = 8;
 /// A gap before fewer received segments may be mere reordering (RFC 5681, section 3.2).
 const REORDERING_THRESHOLD: u32 = 3;
+/// A segment is not lost before the stream's own round trip has passed with this margin for jitter.
+const RETRANSMISSION_MARGIN: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy)]
+pub struct StreamLimits {
+    /// In bytes, like `max_backlog_length`.
+    pub max_segment_length: usize,
+    pub max_backlog_length: usize,
+    /// The segments in flight.
+    pub max_window: usize,
+    /// The segments from the oldest unacknowledged one. Both ends must have the same.
+    pub max_sequence_span: usize,
+}
+
+impl StreamLimits {
+    /// Of the links that carry dispatch.
+    const MESH: Self = Self {
+        max_segment_length: MAX_MESSAGE_LENGTH,
+        max_backlog_length: MAX_RELIABLE_BACKLOG,
+        max_window: 256,
+        max_sequence_span: MAX_SEQUENCE_SPAN,
+    };
+}
 
 impl StreamAcknowledgement {
     /// Whether the sender should repeat its overdue segments without waiting for its timer.
     pub fn shows_loss(&self) -> bool {
         let received_counts = self.received_bits.iter().map(|bits| bits.count_ones());
         received_counts.sum::<u32>() >= REORDERING_THRESHOLD
+    }
+
+    fn contains(&self, sequence: u16) -> bool {
+        let offset = sequence.wrapping_sub(self.next_sequence).cast_signed();
+        usize::try_from(offset).map_or(true, |offset| {
+            (self.received_bits.get(offset / 8)).is_some_and(|bits| bits >> (offset % 8) & 1 != 0)
+        })
     }
 }
 
@@ -36,25 +61,33 @@ pub struct BacklogOverflow;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SegmentState {
     Unsent,
-    SentAt(Instant),
+    InFlight {
+        sent_at: Instant,
+        /// Its acknowledgement then gives no round trip (RFC 6298, section 3).
+        is_repetition: bool,
+    },
+    Lost,
     Acknowledged,
 }
 
 struct OutgoingSegment {
+    /// Once it has been sent, they must not change.
     bytes: Vec<u8>,
     state: SegmentState,
-    /// Once it has been sent, its bytes must not change.
-    is_sealed: bool,
 }
 
 pub struct Stream {
     pub channel: Channel,
-    max_segment_length: usize,
+    limits: StreamLimits,
     /// Starts with the oldest unacknowledged segment, whose number is `first_sequence`.
     outgoing: VecDeque<OutgoingSegment>,
     first_sequence: u16,
+    /// The index in `outgoing` of the first segment that has never been sent.
+    unsent_index: usize,
+    in_flight_count: usize,
+    lost_count: usize,
     backlog_length: usize,
-    window: usize,
+    window: Window,
     /// Starts with the first missing segment, whose number is `next_sequence`.
     incoming: VecDeque<Option<Vec<u8>>>,
     next_sequence: u16,
@@ -65,22 +98,35 @@ pub struct Stream {
 
 impl Stream {
     pub fn new(channel: Channel) -> Self {
-        Self::with_segment_length(channel, MAX_SEGMENT_LENGTH)
+        Self::with_limits(channel, StreamLimits::MESH)
     }
 
-    pub fn with_segment_length(channel: Channel, max_segment_length: usize) -> Self {
+    pub fn with_limits(channel: Channel, limits: StreamLimits) -> Self {
         Self {
             channel,
-            max_segment_length,
+            limits,
             outgoing: VecDeque::new(),
             first_sequence: 0,
+            unsent_index: 0,
+            in_flight_count: 0,
+            lost_count: 0,
             backlog_length: 0,
-            window: MIN_WINDOW,
+            window: Window::new(limits.max_window),
             incoming: VecDeque::new(),
             next_sequence: 0,
             received_bytes: Vec::new(),
             is_acknowledgement_due: false,
         }
+    }
+
+    /// Forgets what the window has learned, because the segments take another path from now on.
+    pub fn reset_window(&mut self, max_window: usize) {
+        self.window = Window::new(max_window.min(self.limits.max_window));
+    }
+
+    /// Returns the time between two segments at which a window takes one round trip.
+    pub fn compute_segment_interval(&self) -> Duration {
+        self.window.get_round_trip().unwrap_or_default() / self.window.get_size() as u32
     }
 
     pub fn push_message(&mut self, payload: &[u8]) -> Result<(), BacklogOverflow> {
@@ -90,7 +136,7 @@ impl Stream {
             self.channel,
             payload.len()
         );
-        if self.backlog_length + PREFIX_LENGTH + payload.len() > MAX_RELIABLE_BACKLOG {
+        if self.backlog_length + PREFIX_LENGTH + payload.len() > self.limits.max_backlog_length {
             return Err(BacklogOverflow);
         }
         self.push_bytes(&(payload.len() as u32).to_le_bytes());
@@ -100,17 +146,19 @@ impl Stream {
 
     fn push_bytes(&mut self, mut bytes: &[u8]) {
         self.backlog_length += bytes.len();
+        let max_length = self.limits.max_segment_length;
         while !bytes.is_empty() {
             match self.outgoing.back_mut() {
-                Some(last) if !last.is_sealed && last.bytes.len() < self.max_segment_length => {
-                    let length = bytes.len().min(self.max_segment_length - last.bytes.len());
+                Some(last)
+                    if last.state == SegmentState::Unsent && last.bytes.len() < max_length =>
+                {
+                    let length = bytes.len().min(max_length - last.bytes.len());
                     last.bytes.extend_from_slice(&bytes[..length]);
                     bytes = &bytes[length..];
                 }
                 _ => self.outgoing.push_back(OutgoingSegment {
                     bytes: Vec::new(),
                     state: SegmentState::Unsent,
-                    is_sealed: false,
                 }),
             }
         }
@@ -120,18 +168,35 @@ impl Stream {
         !self.outgoing.is_empty()
     }
 
+    /// Whether the window admits a segment that waits. Those that have arrived behind a gap occupy no queue.
+    pub fn has_sendable_segment(&self) -> bool {
+        let end_index = self.outgoing.len().min(self.limits.max_sequence_span);
+        self.in_flight_count < self.window.get_size()
+            && (self.lost_count > 0 || self.unsent_index < end_index)
+    }
+
     /// Returns the next segment to send, if it has at most `max_length` bytes.
     pub fn poll_segment(&mut self, now: Instant, max_length: usize) -> Option<Segment<'_>> {
-        // Segments that have arrived behind a gap occupy no queue, so they do not count.
-        let (index, segment) = (self.outgoing.iter_mut().take(MAX_SEQUENCE_SPAN).enumerate())
-            .filter(|(_, segment)| segment.state != SegmentState::Acknowledged)
-            .take(self.window)
-            .find(|(_, segment)| segment.state == SegmentState::Unsent)?;
+        if !self.has_sendable_segment() {
+            return None;
+        }
+        let is_repetition = self.lost_count > 0;
+        let index = if is_repetition {
+            (self.outgoing.iter()).position(|segment| segment.state == SegmentState::Lost)?
+        } else {
+            self.unsent_index
+        };
+        let segment = &mut self.outgoing[index];
         if segment.bytes.len() > max_length {
             return None;
         }
-        segment.state = SegmentState::SentAt(now);
-        segment.is_sealed = true;
+        segment.state = SegmentState::InFlight {
+            sent_at: now,
+            is_repetition,
+        };
+        self.in_flight_count += 1;
+        self.lost_count -= usize::from(is_repetition);
+        self.unsent_index += usize::from(!is_repetition);
         Some(Segment {
             channel: self.channel,
             sequence: self.first_sequence.wrapping_add(index as u16),
@@ -139,39 +204,60 @@ impl Stream {
         })
     }
 
-    /// Queues every unacknowledged segment again that was sent at `latest_send_time` or earlier.
-    pub fn repeat_segments(&mut self, latest_send_time: Instant) {
+    /// Queues every segment again whose acknowledgement is overdue. The link's `reply_timeout` may
+    /// lack the delay of the stream's own queue.
+    pub fn repeat_overdue_segments(&mut self, now: Instant, reply_timeout: Duration) {
+        let own_timeout = self.window.get_round_trip().unwrap_or_default() + RETRANSMISSION_MARGIN;
+        let timeout = reply_timeout.max(own_timeout);
         let mut lost_count = 0;
-        for segment in self.outgoing.iter_mut().take(MAX_SEQUENCE_SPAN) {
-            if matches!(segment.state, SegmentState::SentAt(time) if time <= latest_send_time) {
-                segment.state = SegmentState::Unsent;
+        for segment in self.outgoing.range_mut(..self.unsent_index) {
+            if matches!(segment.state, SegmentState::InFlight { sent_at, .. } if now - sent_at >= timeout)
+            {
+                segment.state = SegmentState::Lost;
                 lost_count += 1;
             }
         }
-        let decrease = (lost_count * WINDOW_DECREASE_PER_LOSS).min(self.window / 2);
-        self.window = (self.window - decrease).max(MIN_WINDOW);
+        self.in_flight_count -= lost_count;
+        self.lost_count += lost_count;
+        self.window.handle_losses(lost_count);
     }
 
     /// Returns whether this acknowledgement has emptied the backlog.
-    pub fn handle_acknowledgement(&mut self, acknowledgement: StreamAcknowledgement) -> bool {
-        let was_awaiting_reply = self.is_awaiting_reply();
-        for (index, segment) in self.outgoing.iter_mut().take(MAX_SEQUENCE_SPAN).enumerate() {
-            let sequence = self.first_sequence.wrapping_add(index as u16);
-            let offset = sequence.wrapping_sub(acknowledgement.next_sequence) as i16;
-            let has_arrived = usize::try_from(offset).map_or(true, |offset| {
-                (acknowledgement.received_bits.get(offset / 128))
-                    .is_some_and(|bits| bits >> (offset % 128) & 1 != 0)
-            });
-            if has_arrived && segment.is_sealed {
-                segment.state = SegmentState::Acknowledged;
+    pub fn handle_acknowledgement(
+        &mut self,
+        now: Instant,
+        acknowledgement: &StreamAcknowledgement,
+    ) -> bool {
+        let (mut arrived_count, mut newest_send_time) = (0, None);
+        for (index, segment) in self.outgoing.range_mut(..self.unsent_index).enumerate() {
+            if !acknowledgement.contains(self.first_sequence.wrapping_add(index as u16)) {
+                continue;
+            }
+            match std::mem::replace(&mut segment.state, SegmentState::Acknowledged) {
+                SegmentState::InFlight {
+                    sent_at,
+                    is_repetition,
+                } => {
+                    arrived_count += 1;
+                    newest_send_time = newest_send_time.max((!is_repetition).then_some(sent_at));
+                }
+                SegmentState::Lost => self.lost_count -= 1,
+                SegmentState::Unsent | SegmentState::Acknowledged => {}
             }
         }
+        if let Some(sent_at) = newest_send_time {
+            self.window.record_round_trip(now, now - sent_at);
+        }
+        (self.window).handle_arrivals(arrived_count, self.in_flight_count);
+        self.in_flight_count -= arrived_count;
+
+        let was_awaiting_reply = self.is_awaiting_reply();
         while let Some(segment) =
             (self.outgoing).pop_front_if(|segment| segment.state == SegmentState::Acknowledged)
         {
             self.first_sequence = self.first_sequence.wrapping_add(1);
+            self.unsent_index -= 1;
             self.backlog_length -= segment.bytes.len();
-            self.window = (self.window + 1).min(MAX_WINDOW);
         }
         let is_drained = was_awaiting_reply && !self.is_awaiting_reply();
         if is_drained {
@@ -184,7 +270,7 @@ impl Stream {
     pub fn handle_segment(&mut self, segment: Segment) -> Result<Vec<Vec<u8>>, DatagramError> {
         self.is_acknowledgement_due = true;
         let index = usize::from(segment.sequence.wrapping_sub(self.next_sequence));
-        if index < MAX_SEQUENCE_SPAN {
+        if index < self.limits.max_sequence_span {
             self.incoming
                 .resize(self.incoming.len().max(index + 1), None);
             self.incoming[index] = Some(segment.bytes.to_vec());
@@ -223,9 +309,9 @@ impl Stream {
         if !std::mem::take(&mut self.is_acknowledgement_due) {
             return None;
         }
-        let mut received_bits = [0; MAX_SEQUENCE_SPAN / 128];
+        let mut received_bits = vec![0; self.incoming.len().div_ceil(8)];
         for (index, bytes) in self.incoming.iter().enumerate() {
-            received_bits[index / 128] |= u128::from(bytes.is_some()) << (index % 128);
+            received_bits[index / 8] |= u8::from(bytes.is_some()) << (index % 8);
         }
         Some(StreamAcknowledgement {
             channel: self.channel,
@@ -236,117 +322,4 @@ impl Stream {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::wire::frame::Frame;
-    use crate::wire::stream::MAX_STREAM_ACKNOWLEDGEMENT_LENGTH;
-    use rand::{Rng, SeedableRng};
-
-    #[test]
-    fn messages_arrive_once_and_in_order_despite_loss_and_reordering() {
-        let mut rng = rand_chacha::ChaCha12Rng::seed_from_u64(0);
-        let [mut sender, mut receiver] = [Channel::Log; 2].map(Stream::new);
-        sender.first_sequence = u16::MAX - 50;
-        receiver.next_sequence = sender.first_sequence;
-        let (mut expected, mut received) = (Vec::new(), Vec::new());
-        let (mut segments, mut acknowledgements) = (Vec::new(), Vec::new());
-        let mut is_drained = false;
-        for tick in 0..20_000 {
-            if tick < 3000 && rng.random_bool(0.1) {
-                let length = [0, 1, 30, 1146, 5000][rng.random_range(0..5)];
-                let payload = Vec::from_iter((0..length).map(|_| rng.random::<u8>()));
-                sender.push_message(&payload).unwrap();
-                expected.push(payload);
-                is_drained = false;
-            }
-            sender.repeat_segments(Instant(tick.max(20) - 20));
-            while let Some(segment) = sender.poll_segment(Instant(tick), MAX_SEGMENT_LENGTH) {
-                segments.push((segment.sequence, segment.bytes.to_vec()));
-            }
-            for (sequence, bytes) in
-                Vec::from_iter(segments.extract_if(.., |_| rng.random_bool(0.2)))
-            {
-                if rng.random_bool(0.7) {
-                    let segment = Segment {
-                        channel: Channel::Log,
-                        sequence,
-                        bytes: &bytes,
-                    };
-                    received.extend(receiver.handle_segment(segment).unwrap());
-                }
-            }
-            acknowledgements.extend(
-                receiver
-                    .poll_acknowledgement()
-                    .filter(|_| rng.random_bool(0.7)),
-            );
-            for acknowledgement in acknowledgements.extract_if(.., |_| rng.random_bool(0.2)) {
-                if sender.handle_acknowledgement(acknowledgement) {
-                    assert_eq!(received.len(), expected.len());
-                    is_drained = true;
-                }
-            }
-        }
-        assert!(is_drained && received == expected && sender.backlog_length == 0);
-    }
-
-    #[test]
-    fn lost_segment_occupies_one_slot_of_the_window() {
-        let [mut sender, mut receiver] = [Channel::Log; 2].map(Stream::new);
-        sender.push_message(&[0; 20 * MAX_SEGMENT_LENGTH]).unwrap();
-        let mut sent_counts = Vec::new();
-        for _ in 0..3 {
-            let mut sent_count = 0;
-            while let Some(segment) = sender.poll_segment(Instant(0), MAX_SEGMENT_LENGTH) {
-                sent_count += 1;
-                if segment.sequence != 0 {
-                    receiver.handle_segment(segment).unwrap();
-                }
-            }
-            sent_counts.push(sent_count);
-            sender.handle_acknowledgement(receiver.poll_acknowledgement().unwrap());
-        }
-        assert_eq!(sent_counts, [MIN_WINDOW, MIN_WINDOW - 1, MIN_WINDOW - 1]);
-    }
-
-    #[test]
-    fn sender_continues_behind_a_lost_segment_up_to_the_sequence_span() {
-        let [mut sender, mut receiver] = [Channel::Log; 2].map(Stream::new);
-        sender.window = MAX_WINDOW;
-        for _ in 0..2 * MAX_SEQUENCE_SPAN {
-            sender.push_message(&[0; MAX_SEGMENT_LENGTH]).unwrap();
-        }
-        let mut sent_count = 0;
-        for _ in 0..10 {
-            while let Some(segment) = sender.poll_segment(Instant(0), MAX_SEGMENT_LENGTH) {
-                sent_count += 1;
-                if segment.sequence != 0 {
-                    receiver.handle_segment(segment).unwrap();
-                }
-            }
-            if let Some(acknowledgement) = receiver.poll_acknowledgement() {
-                let mut buffer = [0; MAX_STREAM_ACKNOWLEDGEMENT_LENGTH];
-                Frame::StreamAcknowledgement(acknowledgement).encode(&mut &mut buffer[..]);
-                sender.handle_acknowledgement(acknowledgement);
-            }
-        }
-        assert_eq!(sent_count, MAX_SEQUENCE_SPAN);
-    }
-
-    #[test]
-    fn excessive_length_prefix_does_not_grow_the_buffer() {
-        let mut receiver = Stream::new(Channel::Log);
-        for sequence in 0..100 {
-            let segment = Segment {
-                channel: Channel::Log,
-                sequence,
-                bytes: &[255; 100],
-            };
-            assert_eq!(
-                receiver.handle_segment(segment),
-                Err(DatagramError::Malformed)
-            );
-        }
-        assert_eq!(receiver.received_bytes.len(), 100);
-    }
-}
+mod tests;

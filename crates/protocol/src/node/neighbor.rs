@@ -76,9 +76,8 @@ impl Neighbor {
     }
 
     pub fn repeat_overdue_segments(&mut self, now: Instant) {
-        let timeout_us = self.link.liveness.get_reply_timeout().as_micros() as u64;
         for stream in &mut self.streams {
-            stream.repeat_segments(Instant(now.0.saturating_sub(timeout_us)));
+            stream.repeat_overdue_segments(now, self.link.liveness.get_reply_timeout());
         }
     }
 

@@ -206,7 +206,8 @@ impl Node {
             Frame::StreamAcknowledgement(acknowledgement) => {
                 let channel = acknowledgement.channel;
                 let stream = self.neighbors[link_index].find_stream_mut(channel);
-                if stream.is_some_and(|stream| stream.handle_acknowledgement(acknowledgement)) {
+                if stream.is_some_and(|stream| stream.handle_acknowledgement(now, &acknowledgement))
+                {
                     self.events
                         .push_back((Some(channel), ServiceEvent::Drained { peer }));
                 }

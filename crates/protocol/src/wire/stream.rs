@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 /// Upper bound of the length of a segment's frame without its `bytes`.
 pub const SEGMENT_OVERHEAD: usize = MAX_RECORD_OVERHEAD + 4;
-pub const MAX_STREAM_ACKNOWLEDGEMENT_LENGTH: usize = MAX_RECORD_OVERHEAD + 156;
-/// The segments that an acknowledgement covers. A loss takes up to three round trips to repair, in
+pub const MAX_STREAM_ACKNOWLEDGEMENT_LENGTH: usize =
+    MAX_RECORD_OVERHEAD + 6 + MAX_SEQUENCE_SPAN / 8;
+/// The segments that an acknowledgement covers on a link of the mesh. A loss takes up to three round trips to repair, in
 /// which the sender continues with full windows.
 pub const MAX_SEQUENCE_SPAN: usize = 1024;
 
@@ -20,11 +21,11 @@ pub struct Segment<'a> {
     pub bytes: &'a [u8],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamAcknowledgement {
     pub channel: Channel,
     /// The first segment that has not arrived.
     pub next_sequence: u16,
-    /// Bit `i` is set if segment `next_sequence + i` has arrived.
-    pub received_bits: [u128; MAX_SEQUENCE_SPAN / 128],
+    /// Bit `i` is set if segment `next_sequence + i` has arrived. It ends with the last such byte.
+    pub received_bits: Vec<u8>,
 }

@@ -38,8 +38,8 @@ pub(super) enum PeerMessage {
     /// Of the sender's manifest.
     Revision(u64),
     Attendance(AttendanceReport),
-    /// The sender has closed a tunnel, which may have lost reliable messages.
-    TunnelClosed,
+    /// Returns the credit of `Items` with this many bytes.
+    ItemsReceived(usize),
     /// A site has an acknowledgement that the sender lacks.
     UnknownAcknowledgement(Certified<Acknowledgement>),
 }
@@ -71,7 +71,6 @@ impl Links {
                 message,
                 Message::EvidenceRequest
                     | Message::WitnessRequest(_)
-                    | Message::Beacon(_)
                     | Message::Distance(UNREACHABLE)
             )
         {

@@ -9,14 +9,15 @@
 //! | `certificates` | Signatures on headers and acknowledgements |
 //! | `inbox`, `requests`, `replies` | Receipts on their way into the log, and the answers to sites |
 //! | `links` | The neighbors, and the messages between gateways |
-//! | `tunnels` | Those messages on their way through the sites, while direct links are down |
+//! | `peer_links`, `tunnels` | [`PeerLinks`], which carries those messages directly or through the sites |
 //! | `entry_sites` | What the neighboring sites know of the fleet's history |
 //! | `attendance` | Which of those sites are absent, and need not be awaited |
 //! | `price_replicas`, `receipt_replicas` | What those sites store for a rebuild |
 //! | `revisions` | Which revisions of the manifest the log may name |
 //! | `parallel` | Verification and signing on several cores |
 //! | `queries` | What the treasurer and the operator read |
-//! | `pool` | [`Pool`], which connects them |
+//! | `pool` | [`Pool`], which connects all but the peer links |
+//! | `linked_pool` | [`LinkedPool`], which runs both in a simulation |
 
 mod attendance;
 mod book;
@@ -26,8 +27,10 @@ mod delivery;
 mod entry_sites;
 mod inbox;
 mod leader;
+mod linked_pool;
 mod links;
 mod parallel;
+mod peer_links;
 mod pool;
 mod price_replicas;
 mod prices;
@@ -41,7 +44,9 @@ mod tables;
 mod tunnels;
 
 pub(crate) use book::is_genuine_exclusion_replica;
+pub use linked_pool::LinkedPool;
 pub use nexbridge_log::{Membership, is_quorum};
+pub use peer_links::{PeerLinks, Recipient};
 pub use pool::{MAX_READ_INDEX_AGE, Pool, PoolStatus, build_withdrawal};
 pub use prices::{MAX_PRICE_CHANGE_COUNT, PriceChange, PriceError, PriceList, PriceOutcome};
 pub use queries::Queries;

@@ -66,7 +66,6 @@ pub(crate) enum Message {
     Beacon(Signed<Beacon>),
     /// From one gateway to another, along the route of that one's beacons.
     Tunnel {
-        source_index: u8,
         destination_index: u8,
         remaining_hop_count: u32,
         #[serde(with = "serde_bytes")]

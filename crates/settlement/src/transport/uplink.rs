@@ -408,13 +408,11 @@ impl Uplink {
                 }
             }
             Message::Tunnel {
-                source_index,
                 destination_index,
                 remaining_hop_count,
                 packet,
             } => {
                 let message = Message::Tunnel {
-                    source_index,
                     destination_index,
                     remaining_hop_count: remaining_hop_count.saturating_sub(1),
                     packet,

@@ -1,12 +1,13 @@
 //! Pools and scripted sites on links without loss, and the checks of every acknowledgement.
 
 use crate::site::Site;
-use nexbridge_settlement::gateway::{MemoryStore, Pool, PoolStatus};
+use nexbridge_settlement::gateway::{LinkedPool, MemoryStore, PeerLinks, Pool, PoolStatus};
 use nexbridge_settlement::*;
 use nexbridge_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,12 +22,20 @@ pub fn get_gateway_id(index: u8) -> NodeId {
     NodeId::from_gateway_index(index)
 }
 
+fn get_address(gateway: NodeId) -> SocketAddr {
+    ([127, 0, 0, 1], 1 + gateway.0 as u16).into()
+}
+
 pub struct Fleet {
     pub rng: ChaCha8Rng,
     pub now: Instant,
     pub manifest: Manifest,
     pub secrets: BTreeMap<NodeId, SecretKey>,
-    pub pools: BTreeMap<NodeId, Pool<MemoryStore>>,
+    pub pools: BTreeMap<NodeId, LinkedPool>,
+    /// Whether the pools exchange their messages through their peer links. Otherwise those pass like the sites'.
+    pub uses_peer_links: bool,
+    /// Each with its sender and receiver.
+    bulk_datagrams: Vec<(NodeId, NodeId, Vec<u8>)>,
     pub sites: BTreeMap<NodeId, Site>,
     /// Their links are down, and what they send waits.
     isolated: BTreeSet<NodeId>,
@@ -48,6 +57,14 @@ pub struct Fleet {
     pub saved: BTreeMap<(NodeId, Sequence), AcknowledgedReceipt>,
 }
 
+fn select_service(pool: &mut LinkedPool, uses_peer_links: bool) -> &mut dyn Service {
+    if uses_peer_links {
+        pool
+    } else {
+        &mut pool.pool
+    }
+}
+
 impl Fleet {
     /// Each site of 1 MWh links to the next two of a ring, and each gateway to two sites.
     pub fn new(seed: u64) -> Self {
@@ -61,7 +78,7 @@ impl Fleet {
             Member::new(
                 *id,
                 secret.derive_public_keys(),
-                None,
+                id.is_gateway().then(|| get_address(*id)),
                 Nameplate {
                     capacity,
                     ..Nameplate::default()
@@ -107,6 +124,8 @@ impl Fleet {
             },
             secrets,
             pools: BTreeMap::new(),
+            uses_peer_links: false,
+            bulk_datagrams: Vec::new(),
             sites: BTreeMap::new(),
             isolated: BTreeSet::new(),
             black_hole: None,
@@ -124,11 +143,11 @@ impl Fleet {
     }
 
     pub fn get_pool(&mut self, index: u8) -> &mut Pool<MemoryStore> {
-        self.pools.get_mut(&get_gateway_id(index)).unwrap()
+        &mut self.pools.get_mut(&get_gateway_id(index)).unwrap().pool
     }
 
     pub fn get_status(&self, index: u8) -> PoolStatus {
-        self.pools[&get_gateway_id(index)].get_status(self.now)
+        self.pools[&get_gateway_id(index)].pool.get_status(self.now)
     }
 
     pub fn restart_gateway(&mut self, index: u8, store: MemoryStore) {
@@ -141,7 +160,10 @@ impl Fleet {
             self.rng.random(),
             store,
         );
-        self.pools.insert(id, pool.unwrap());
+        let manifest = self.manifest.build_node_manifest(id).unwrap();
+        let entropy = ChaCha8Rng::seed_from_u64(self.now.0 + u64::from(index));
+        let peer_links = PeerLinks::new(self.now, &manifest, &self.secrets[&id], entropy);
+        (self.pools).insert(id, LinkedPool::new(pool.unwrap(), peer_links));
         self.start_sessions(id);
     }
 
@@ -242,7 +264,7 @@ impl Fleet {
     pub fn revise_manifest(&mut self, change: impl FnOnce(&mut Manifest)) {
         self.manifest.parameters.revision += 1;
         change(&mut self.manifest);
-        for pool in self.pools.values_mut() {
+        for LinkedPool { pool, .. } in self.pools.values_mut() {
             pool.set_manifest(self.now, Arc::new(self.manifest.clone()))
                 .unwrap();
         }
@@ -256,7 +278,7 @@ impl Fleet {
 
     fn deliver_event(&mut self, id: NodeId, event: &ServiceEvent) {
         if let Some(pool) = self.pools.get_mut(&id) {
-            pool.handle_event(self.now, event);
+            select_service(pool, self.uses_peer_links).handle_event(self.now, event);
         } else if let Some(site) = self.sites.get_mut(&id) {
             site.uplink.handle_event(self.now, event);
         }
@@ -312,10 +334,18 @@ impl Fleet {
             if Some(receiver) != self.black_hole || payload[1] == 0 {
                 self.deliver_event(receiver, &ServiceEvent::Message { peer, payload });
             }
-            self.deliver_event(peer, &ServiceEvent::Drained { peer: receiver });
+        }
+        for (sender, receiver, datagram) in std::mem::take(&mut self.bulk_datagrams) {
+            let is_cut = [sender, receiver]
+                .iter()
+                .any(|id| self.unlinked_gateways.contains(id));
+            if let Some(pool) = self.pools.get_mut(&receiver).filter(|_| !is_cut) {
+                (pool.peer_links).handle_datagram(now, Some(get_address(sender)), &datagram);
+            }
         }
         let mut outputs = Vec::new();
-        for (id, pool) in &mut self.pools {
+        for (id, linked_pool) in &mut self.pools {
+            let pool = select_service(linked_pool, self.uses_peer_links);
             if now.0.is_multiple_of(750_000) && !self.isolated.contains(id) {
                 let report = RoundReport {
                     fleet_time: Some(FleetTime(
@@ -334,6 +364,9 @@ impl Fleet {
             }
             outputs
                 .extend(std::iter::from_fn(|| pool.poll_output(now)).map(|output| (*id, output)));
+            while let Some((transmit, datagram)) = linked_pool.poll_datagram() {
+                self.bulk_datagrams.push((*id, transmit.peer, datagram));
+            }
         }
         let mut acknowledged = Vec::new();
         for (id, site) in &mut self.sites {

@@ -96,7 +96,7 @@ fn pools_that_restart_empty_within_their_sessions_start_no_second_history() {
                 },
             );
         }
-        fleet.pools.insert(id, pool);
+        *fleet.get_pool(index) = pool;
     }
     fleet.run_for(INTERVAL_S);
     for index in 0..3 {

@@ -5,6 +5,17 @@ use crate::start_fleet;
 use nexbridge_settlement::gateway::MemoryStore;
 use nexbridge_types::NodeId;
 
+fn start_linked_fleet(seed: u64) -> Fleet {
+    let mut fleet = start_fleet(seed);
+    fleet.uses_peer_links = true;
+    for index in 0..3 {
+        let store = fleet.get_pool(index).get_store().clone();
+        fleet.restart_gateway(index, store);
+    }
+    fleet.run_for(INTERVAL_S);
+    fleet
+}
+
 #[track_caller]
 fn assert_current(fleet: &Fleet) {
     fleet.assert_settled();
@@ -13,7 +24,7 @@ fn assert_current(fleet: &Fleet) {
 
 #[test]
 fn sites_save_while_the_links_between_gateways_are_cut() {
-    let mut fleet = start_fleet(50);
+    let mut fleet = start_linked_fleet(50);
     fleet.datagram_loss_rate = 0.03;
     for is_cut in [true, false, true] {
         fleet.set_gateway_links_cut(is_cut);
@@ -30,7 +41,7 @@ fn sites_save_while_the_links_between_gateways_are_cut() {
 
 #[test]
 fn emptied_gateway_copies_the_log_through_the_sites() {
-    let mut fleet = start_fleet(51);
+    let mut fleet = start_linked_fleet(51);
     fleet.datagram_loss_rate = 0.03;
     fleet.set_gateway_links_cut(true);
     fleet.run_for(INTERVAL_S);

@@ -1,8 +1,10 @@
 //! Runs the gateway's [`nexbridge_settlement::gateway::Pool`] on its own thread and disk, and serves it.
+//! Its links to the other gateways have another thread, and a socket of their own.
 
 mod archive;
 mod checksum;
 mod disk;
+mod link_thread;
 pub(super) mod routes;
 mod row_buffer;
 mod rows;

@@ -2,15 +2,18 @@
 //! handle for the HTTP handlers.
 
 use super::disk::DiskStore;
+use super::link_thread::{LinkHandle, LinkInput, LinkThread, create_link_channel};
 use super::status::describe_status;
-use super::worker::{Input, Shared, Worker};
+use super::worker::{Input, InputQueue, Shared, Worker};
 use nexbridge_api::settlement::SettlementStatus;
 use nexbridge_api::{Refusal, RefusalCode};
 use nexbridge_fleet::update::ManifestStore;
-use nexbridge_node::{RuntimeHandle, read_clock};
+use nexbridge_node::{Runtime, read_clock};
 use nexbridge_settlement::Interval;
-use nexbridge_settlement::gateway::{Pool, build_withdrawal};
+use nexbridge_settlement::gateway::{PeerLinks, Pool, Recipient, build_withdrawal};
 use nexbridge_types::{Channel, Instant, NodeId, SecretKey, Service, ServiceEvent, ServiceOutput};
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
@@ -20,9 +23,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::{Semaphore, oneshot};
 
-/// Beyond this many queued bytes, a site's message is dropped, and the site repeats it. A gateway's is
-/// dropped beyond twice as many.
-const MAX_QUEUED_LENGTH: usize = 64 << 20;
 const MAX_JOB_COUNT: usize = 8;
 /// Longer than a start or an election.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -38,9 +38,9 @@ impl Shared {
 
 pub(in crate::server) struct PoolService {
     shared: Arc<Shared>,
-    inputs: Sender<Input>,
+    inputs: InputQueue,
+    links: LinkHandle,
     outputs: Receiver<ServiceOutput>,
-    has_overflowed: bool,
     /// The connected sites that have had no withdrawal since the pool's last step.
     routed_sites: BTreeSet<NodeId>,
     withdrawn_sites: BTreeSet<NodeId>,
@@ -57,7 +57,7 @@ pub(in crate::server) fn start_pool(
     secret: SecretKey,
     data_directory: &Path,
     manifests: ManifestStore,
-    node: RuntimeHandle,
+    runtime: &Runtime,
 ) -> io::Result<(PoolService, PoolHandle)> {
     let shared = Arc::new(Shared {
         status: Mutex::new(Err("settlement is starting".into())),
@@ -68,12 +68,30 @@ pub(in crate::server) fn start_pool(
     });
     let (input_sender, input_receiver) = mpsc::channel();
     let (output_sender, output_receiver) = mpsc::channel();
+    let (links, link_inputs) = create_link_channel()?;
+    let manifest = manifests.get_node_manifest();
+    let link_thread = LinkThread {
+        peer_links: PeerLinks::new(read_clock(), &manifest, &secret, OsRng.unwrap_err()),
+        socket: runtime.open_bulk_socket()?,
+        inputs: link_inputs,
+        pool_inputs: InputQueue::new(shared.clone(), input_sender.clone()),
+        mesh_outputs: output_sender.clone(),
+        node: runtime.get_handle(),
+    };
+    std::thread::Builder::new()
+        .name("peer-links".into())
+        .spawn(move || {
+            link_thread
+                .run()
+                .expect("polling an open socket does not fail")
+        })?;
     let worker = Worker {
         id,
         secret,
         directory: data_directory.join("settlement"),
         manifests,
-        node,
+        node: runtime.get_handle(),
+        links: links.clone(),
         shared: shared.clone(),
         inputs: input_receiver,
         outputs: output_sender,
@@ -90,23 +108,15 @@ pub(in crate::server) fn start_pool(
     };
     Ok((
         PoolService {
+            inputs: InputQueue::new(shared.clone(), input_sender),
             shared,
-            inputs: input_sender,
+            links,
             outputs: output_receiver,
-            has_overflowed: false,
             routed_sites: BTreeSet::new(),
             withdrawn_sites: BTreeSet::new(),
         },
         handle,
     ))
-}
-
-impl PoolService {
-    fn send_input(&self, input: Input) {
-        self.inputs
-            .send(input)
-            .expect("the pool's thread outlives its senders");
-    }
 }
 
 impl Service for PoolService {
@@ -125,20 +135,13 @@ impl Service for PoolService {
             }
             _ => {}
         }
-        if let ServiceEvent::Message { peer, payload } = event {
-            let max_length = MAX_QUEUED_LENGTH * (1 + usize::from(peer.is_gateway()));
-            if self.shared.queued_length.load(Ordering::Relaxed) > max_length {
-                if peer.is_gateway() && !std::mem::replace(&mut self.has_overflowed, true) {
-                    self.send_input(Input::Overflow);
-                }
-                return;
-            }
-            self.has_overflowed = false;
-            self.shared
-                .queued_length
-                .fetch_add(payload.len(), Ordering::Relaxed);
+        let recipient = Recipient::select(event);
+        if recipient != Recipient::Pool {
+            (self.links).send_input(LinkInput::MeshEvent(Box::new(event.clone())));
         }
-        self.send_input(Input::Event(now, Box::new(event.clone())));
+        if recipient != Recipient::PeerLinks {
+            self.inputs.send_event(now, event.clone());
+        }
     }
 
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
@@ -239,11 +242,12 @@ mod tests {
             queued_length: 0.into(),
         });
         let (inputs, input_receiver) = mpsc::channel();
+        let (links, _link_inputs) = create_link_channel().unwrap();
         let mut service = PoolService {
             shared: shared.clone(),
-            inputs,
+            inputs: InputQueue::new(shared.clone(), inputs),
+            links,
             outputs: mpsc::channel().1,
-            has_overflowed: false,
             routed_sites: BTreeSet::from([NodeId(3)]),
             withdrawn_sites: BTreeSet::new(),
         };

@@ -1,6 +1,7 @@
 //! The pool's thread. A failure of its disk stops settlement at this gateway, and nothing else.
 
 use super::disk::{DiskStore, salvage_log};
+use super::link_thread::{LinkHandle, LinkInput};
 use super::scrubber::Scrubber;
 use super::site_queue::SiteQueue;
 use super::state_witness::MEMORY_DIRECTORY;
@@ -20,6 +21,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, io};
 
+/// Beyond this many queued bytes, a site's message is dropped, and the site repeats it. A gateway's is
+/// dropped beyond twice as many.
+const MAX_QUEUED_LENGTH: usize = 64 << 20;
 /// The sites' messages wait for everything else, and a step takes only this many, about 30 ms of work.
 const MAX_STEP_SITE_MESSAGE_COUNT: usize = 256;
 /// The inputs of this period share one commit, one log entry and one message to each gateway.
@@ -47,6 +51,42 @@ pub(super) enum Input {
     Overflow,
 }
 
+/// One thread's end of the channel of inputs.
+pub(super) struct InputQueue {
+    shared: Arc<Shared>,
+    sender: Sender<Input>,
+    has_overflowed: bool,
+}
+
+impl InputQueue {
+    pub fn new(shared: Arc<Shared>, sender: Sender<Input>) -> Self {
+        Self {
+            shared,
+            sender,
+            has_overflowed: false,
+        }
+    }
+
+    pub fn send_event(&mut self, now: Instant, event: ServiceEvent) {
+        if let ServiceEvent::Message { peer, payload } = &event {
+            let max_length = MAX_QUEUED_LENGTH * (1 + usize::from(peer.is_gateway()));
+            if self.shared.queued_length.load(Ordering::Relaxed) > max_length {
+                if peer.is_gateway() && !std::mem::replace(&mut self.has_overflowed, true) {
+                    self.send_input(Input::Overflow);
+                }
+                return;
+            }
+            self.has_overflowed = false;
+            (self.shared.queued_length).fetch_add(payload.len(), Ordering::Relaxed);
+        }
+        self.send_input(Input::Event(now, Box::new(event)));
+    }
+
+    fn send_input(&self, input: Input) {
+        (self.sender.send(input)).expect("the pool's thread outlives its senders");
+    }
+}
+
 pub(super) struct Shared {
     /// The error while the pool is not running.
     pub status: Mutex<Result<PoolStatus, String>>,
@@ -72,6 +112,7 @@ pub(super) struct Worker {
     pub directory: PathBuf,
     pub manifests: ManifestStore,
     pub node: RuntimeHandle,
+    pub links: LinkHandle,
     pub shared: Arc<Shared>,
     pub inputs: Receiver<Input>,
     pub outputs: Sender<ServiceOutput>,
@@ -94,8 +135,7 @@ impl Worker {
             }
             self.set_status(Err(message.clone()));
             previous_message = message;
-            self.up_peers
-                .iter()
+            (self.up_peers.iter().filter(|peer| !peer.is_gateway()))
                 .for_each(|peer| self.send_output(build_withdrawal(*peer)));
             self.node.wake();
             if Instant(self.shared.last_current_time.load(Ordering::Relaxed)) > replacement_time {
@@ -281,12 +321,16 @@ impl Worker {
 
     fn finish_step(&self, pool: &mut Pool<DiskStore>) -> io::Result<PoolStatus> {
         pool.run_step(read_clock())?;
-        let mut has_output = false;
-        while let Some(output) = pool.take_output() {
-            self.send_output(output);
-            has_output = true;
-        }
-        if has_output {
+        let (outputs, site_outputs): (Vec<_>, Vec<_>) =
+            std::iter::from_fn(|| pool.take_output()).partition(|output| {
+                matches!(output, ServiceOutput::Send { peer, .. } | ServiceOutput::SendReliable { peer, .. } if peer.is_gateway())
+            });
+        self.links.send_input(LinkInput::Step {
+            outputs,
+            awaits_gateways: pool.awaits_gateways(read_clock()),
+        });
+        if !site_outputs.is_empty() {
+            (site_outputs.into_iter()).for_each(|output| self.send_output(output));
             self.node.wake();
         }
         let status = pool.get_status(read_clock());

@@ -24,7 +24,6 @@ use super::requests::{Context, Requests};
 use super::revisions::Revisions;
 use super::store::{MemoryStore, Store};
 use super::tables::FLEET_ID;
-use super::tunnels::Tunnels;
 use crate::transport::LogReplicaKey;
 use crate::transport::message::Message;
 use crate::transport::routes::{UNREACHABLE, compute_standby_distance};
@@ -97,7 +96,6 @@ pub struct Pool<S> {
     inbox: Inbox,
     requests: Requests,
     links: Links,
-    tunnels: Tunnels,
     leader: Option<Leader>,
     /// The gateway to which items were last forwarded, and the bytes that it may not have received yet.
     forwarding: Option<(u8, usize)>,
@@ -182,7 +180,6 @@ impl<S: Store> Pool<S> {
             inbox: Inbox::default(),
             requests: Requests::default(),
             links,
-            tunnels: Tunnels::new(own_index, secret, seed),
             leader: None,
             forwarding: None,
             header_times: newest_interval
@@ -265,11 +262,15 @@ impl<S: Store> Pool<S> {
         }
     }
 
+    /// Whether the log waits for the answer of a gateway, so that even a majority of links may not be enough.
+    pub fn awaits_gateways(&self, now: Instant) -> bool {
+        matches!(self.replica.get_state(now), State::Probing { .. })
+    }
+
     /// Takes each new revision. [`ServiceEvent::ManifestChanged`] has only an excerpt.
     pub fn set_manifest(&mut self, now: Instant, manifest: Arc<Manifest>) -> io::Result<()> {
         if GatewayKeys::new(&manifest.parameters) != GatewayKeys::new(&self.manifest.parameters) {
             self.newest_header = None;
-            self.close_tunnels(now, true);
         }
         self.replica
             .set_membership(now, Membership::new(&manifest), &mut self.store)?;
@@ -324,7 +325,6 @@ impl<S: Store> Pool<S> {
 
     /// Does a bounded amount of work, commits the store, and releases the outputs that depend on it.
     pub fn run_step(&mut self, now: Instant) -> io::Result<()> {
-        self.close_tunnels(now, false);
         self.replica.handle_timeout(now, &mut self.store)?;
         let is_repeat_due = now >= self.repeat_deadline;
         if is_repeat_due {
@@ -359,7 +359,6 @@ impl<S: Store> Pool<S> {
             self.links.send_transmit(transmit);
         }
         self.links.flush_batches();
-        self.send_through_tunnels(now);
         self.store.commit()?;
         self.outputs.extend(self.links.outputs.drain(..));
         self.step_deadline = self.compute_step_deadline(now);
@@ -384,13 +383,10 @@ impl<S: Store> Pool<S> {
         let interval_end = end_time
             .and_then(|time| self.delivery.convert_to_instant(time))
             .filter(|end| *end > now);
-        interval_end
-            .into_iter()
-            .chain(self.tunnels.poll_timeout())
-            .fold(
-                self.replica.poll_timeout().min(self.repeat_deadline),
-                Instant::min,
-            )
+        interval_end.into_iter().fold(
+            self.replica.poll_timeout().min(self.repeat_deadline),
+            Instant::min,
+        )
     }
 
     fn get_leader_index(&self, now: Instant) -> Option<u8> {
@@ -419,23 +415,6 @@ impl<S: Store> Pool<S> {
             links: &mut self.links,
         };
         (&mut self.requests, context)
-    }
-
-    fn close_tunnels(&mut self, now: Instant, have_keys_changed: bool) {
-        for peer in self.tunnels.close_sessions(now, have_keys_changed) {
-            self.links.set_link_state(peer, false);
-        }
-    }
-
-    fn send_through_tunnels(&mut self, now: Instant) {
-        let awaits_gateways = matches!(self.replica.get_state(now), State::Probing { .. });
-        let beacon =
-            (self.tunnels).poll_beacon(now, &self.manifest, &self.signing_key, awaits_gateways);
-        if let Some(beacon) = beacon {
-            self.links.send_to_sites(&beacon);
-        }
-        let max_hop_count = 2 * compute_standby_distance(&self.manifest.parameters);
-        (self.tunnels).redirect_outputs(now, max_hop_count, &mut self.links.outputs);
     }
 
     fn announce_distance(&mut self, now: Instant) {

@@ -6,13 +6,13 @@ use crate::gateway::leader::{Leader, View};
 use crate::gateway::links::PeerMessage;
 use crate::gateway::store::Store;
 use nexbridge_types::Instant;
-use nexbridge_types::service::MAX_RELIABLE_BACKLOG;
 use std::io;
 
-/// Leaves room in the link's queue for the log's messages and for signatures.
-const MAX_FORWARDED_LENGTH: usize = MAX_RELIABLE_BACKLOG / 4;
-/// Items that arrive while this many entries are not applied share the next entry.
-const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 16;
+/// The bytes of the items that the leader has not yet received. It fills a link of 100 Mbit/s at a round trip of 150 ms.
+const MAX_FORWARDED_LENGTH: usize = 2 << 20;
+/// Items that arrive while this many entries are not applied share the next entry. Full ones exceed the
+/// log's pipeline.
+const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 64;
 
 impl<S: Store> Pool<S> {
     pub(super) fn pass_to_leader(&mut self, now: Instant, is_repeat_due: bool) -> io::Result<()> {

@@ -13,30 +13,8 @@ use nexbridge_types::{Instant, NodeId, ServiceEvent};
 use std::io;
 
 impl<S: Store> Pool<S> {
-    /// Takes the events of a service on the settlement channel.
+    /// Takes the events of the sites from the node, and those of the other gateways from [`crate::gateway::PeerLinks`].
     pub fn process_event(&mut self, now: Instant, event: &ServiceEvent) -> io::Result<()> {
-        match *event {
-            ServiceEvent::LinkUp { peer, .. } => {
-                if let Some(index) = peer.get_gateway_index()
-                    && self.tunnels.handle_link_up(index)
-                {
-                    self.restart_session(now, index);
-                    (self.links).send_to_gateway(index, &PeerMessage::TunnelClosed);
-                }
-            }
-            ServiceEvent::LinkDown { peer }
-                if (peer.get_gateway_index())
-                    .is_some_and(|index| self.tunnels.handle_link_down(index)) =>
-            {
-                return Ok(());
-            }
-            _ => {}
-        }
-        self.dispatch_event(now, event)
-    }
-
-    /// Also takes the events of the tunnels.
-    fn dispatch_event(&mut self, now: Instant, event: &ServiceEvent) -> io::Result<()> {
         match *event {
             ServiceEvent::LinkUp {
                 peer,
@@ -45,16 +23,6 @@ impl<S: Store> Pool<S> {
             ServiceEvent::LinkDown { peer } => {
                 self.links.set_link_state(peer, false);
                 self.entry_sites.inventories.remove(&peer);
-            }
-            ServiceEvent::Drained { peer } => {
-                let Some((_, forwarded_length)) = self
-                    .forwarding
-                    .as_mut()
-                    .filter(|(index, _)| peer.get_gateway_index() == Some(*index))
-                else {
-                    return Ok(());
-                };
-                *forwarded_length = 0;
             }
             ServiceEvent::Round(ref report) => {
                 self.delivery.handle_round(now, report);
@@ -65,7 +33,7 @@ impl<S: Store> Pool<S> {
             ServiceEvent::Message { peer, ref payload } => {
                 if let Some(index) = peer.get_gateway_index() {
                     if let Some(message) = decode_tagged(PEER_TAG, payload) {
-                        self.handle_gateway_message(now, index, message)?;
+                        self.handle_gateway_message(now, index, message, payload.len())?;
                     }
                 } else if let Some(message) = decode_tagged(TRANSPORT_TAG, payload) {
                     self.handle_site_message(now, peer, message)?;
@@ -145,23 +113,12 @@ impl<S: Store> Pool<S> {
                     inventory.extend(keys.iter().filter_map(|key| stored.get_key_value(key)));
                 }
             }
-            Message::Beacon(beacon) => {
-                self.tunnels
-                    .handle_beacon(now, peer, &beacon, &self.manifest)
-            }
-            Message::Tunnel {
-                source_index,
-                packet,
-                ..
-            } => {
-                for event in self.tunnels.handle_packet(now, source_index, &packet) {
-                    self.dispatch_event(now, &event)?;
-                }
-            }
             Message::Witness { site, sequence } => {
                 (self.attendance).insert_witness(&self.book.exclusions, peer, site, sequence)
             }
             Message::Distance(_)
+            | Message::Beacon(_)
+            | Message::Tunnel { .. }
             | Message::WitnessRequest(_)
             | Message::Reply { .. }
             | Message::ReplicaRequest(_)
@@ -202,13 +159,24 @@ impl<S: Store> Pool<S> {
         now: Instant,
         index: u8,
         message: PeerMessage,
+        length: usize,
     ) -> io::Result<()> {
         match message {
             PeerMessage::Log(message) => {
                 self.replica
                     .handle_message(now, index, message, &mut self.store)?
             }
-            PeerMessage::Items(items) => self.inbox.push_forwarded(&self.manifest, items),
+            PeerMessage::Items(items) => {
+                self.inbox.push_forwarded(&self.manifest, items);
+                (self.links).send_to_gateway(index, &PeerMessage::ItemsReceived(length));
+            }
+            PeerMessage::ItemsReceived(length) => {
+                if let Some((leader_index, forwarded_length)) = &mut self.forwarding
+                    && *leader_index == index
+                {
+                    *forwarded_length = forwarded_length.saturating_sub(length);
+                }
+            }
             PeerMessage::Prices(list) => {
                 if let Some(leader) = &mut self.leader {
                     leader.push_price_list(list);
@@ -241,7 +209,6 @@ impl<S: Store> Pool<S> {
             PeerMessage::Revision(revision) => {
                 self.revisions.announced.insert(index, revision);
             }
-            PeerMessage::TunnelClosed => self.restart_session(now, index),
             PeerMessage::Attendance(report) => {
                 (self.attendance).insert_report(now, NodeId::from_gateway_index(index), report)
             }

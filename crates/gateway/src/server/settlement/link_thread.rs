@@ -1,0 +1,142 @@
+//! The thread that runs the links to the other gateways on the bulk socket.
+
+use super::worker::InputQueue;
+use mio::net::UdpSocket;
+use mio::{Events, Interest, Poll, Token, Waker};
+use nexbridge_node::{RuntimeHandle, read_clock};
+use nexbridge_protocol::MAX_DATAGRAM_LENGTH;
+use nexbridge_settlement::gateway::PeerLinks;
+use nexbridge_types::{ServiceEvent, ServiceOutput};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+
+const SOCKET_TOKEN: Token = Token(0);
+const WAKER_TOKEN: Token = Token(1);
+/// Reads per pass of the loop, so that acknowledgements keep flowing.
+const MAX_READ_COUNT: usize = 256;
+
+pub(super) enum LinkInput {
+    MeshEvent(Box<ServiceEvent>),
+    /// What one step of the pool sends to gateways.
+    Step {
+        outputs: Vec<ServiceOutput>,
+        awaits_gateways: bool,
+    },
+}
+
+#[derive(Clone)]
+pub(super) struct LinkHandle {
+    inputs: Sender<LinkInput>,
+    waker: Arc<Waker>,
+}
+
+impl LinkHandle {
+    pub fn send_input(&self, input: LinkInput) {
+        // The receiver is gone only if the gateway stops.
+        let _ = self.inputs.send(input);
+        self.waker
+            .wake()
+            .expect("the waker's descriptor stays open");
+    }
+}
+
+/// The receiving end of a [`LinkHandle`].
+pub(super) struct LinkInputs {
+    poll: Poll,
+    receiver: Receiver<LinkInput>,
+}
+
+pub(super) fn create_link_channel() -> io::Result<(LinkHandle, LinkInputs)> {
+    let poll = Poll::new()?;
+    let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
+    let (inputs, receiver) = mpsc::channel();
+    Ok((LinkHandle { inputs, waker }, LinkInputs { poll, receiver }))
+}
+
+pub(super) struct LinkThread {
+    pub peer_links: PeerLinks,
+    pub socket: UdpSocket,
+    pub inputs: LinkInputs,
+    pub pool_inputs: InputQueue,
+    pub mesh_outputs: Sender<ServiceOutput>,
+    pub node: RuntimeHandle,
+}
+
+impl LinkThread {
+    /// Returns only after an error of the poll.
+    pub fn run(mut self) -> io::Result<()> {
+        let registry = self.inputs.poll.registry();
+        registry.register(&mut self.socket, SOCKET_TOKEN, Interest::READABLE)?;
+        let mut events = Events::with_capacity(2);
+        loop {
+            self.handle_inputs();
+            let is_readable = self.receive_datagrams();
+            self.flush_outputs();
+            if is_readable {
+                continue;
+            }
+            let timeout = (self.peer_links.poll_timeout()).map(|time| time - read_clock());
+            match self.inputs.poll.poll(&mut events, timeout) {
+                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+                _ => {}
+            }
+        }
+    }
+
+    fn handle_inputs(&mut self) {
+        let now = read_clock();
+        for input in self.inputs.receiver.try_iter() {
+            match input {
+                LinkInput::MeshEvent(event) => self.peer_links.handle_mesh_event(now, &event),
+                LinkInput::Step {
+                    outputs,
+                    awaits_gateways,
+                } => {
+                    self.peer_links.set_awaits_gateways(awaits_gateways);
+                    for output in outputs {
+                        self.peer_links.send_output(now, output);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns whether the socket may have more.
+    fn receive_datagrams(&mut self) -> bool {
+        // One spare byte makes an oversized datagram fail as such instead of being truncated.
+        let mut buffer = [0; MAX_DATAGRAM_LENGTH + 1];
+        for _ in 0..MAX_READ_COUNT {
+            match self.socket.recv_from(&mut buffer) {
+                Ok((length, source)) => {
+                    (self.peer_links).handle_datagram(read_clock(), Some(source), &buffer[..length])
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+                Err(error) => log::debug!("cannot receive a bulk datagram: {error}"),
+            }
+        }
+        true
+    }
+
+    fn flush_outputs(&mut self) {
+        let (now, mut buffer) = (read_clock(), [0; MAX_DATAGRAM_LENGTH]);
+        while let Some(transmit) = self.peer_links.poll_transmit(now, &mut buffer) {
+            // It counts as lost. The mesh's socket warns of an unreachable address.
+            if let Err(error) =
+                (self.socket).send_to(&buffer[..transmit.length], transmit.destination)
+            {
+                log::debug!("cannot send a bulk datagram to {}: {error}", transmit.peer);
+            }
+        }
+        let mut has_output = false;
+        while let Some(output) = self.peer_links.poll_mesh_output() {
+            has_output |= self.mesh_outputs.send(output).is_ok();
+        }
+        if has_output {
+            self.node.wake();
+        }
+        while let Some(event) = self.peer_links.poll_event() {
+            self.pool_inputs.send_event(now, event);
+        }
+    }
+}

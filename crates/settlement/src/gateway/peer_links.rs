@@ -1,0 +1,196 @@
+//! Carries the pool's messages to and from the other gateways, on a [`BulkLink`] to each.
+
+use super::tunnels::Tunnels;
+use crate::transport::message::{Message, TRANSPORT_TAG, decode_tagged};
+use crate::transport::routes::compute_standby_distance;
+use nexbridge_protocol::bulk::{BulkLink, find_bulk_sender};
+use nexbridge_protocol::{MAX_DATAGRAM_LENGTH, Transmit};
+use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
+use rand::CryptoRng;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+/// Which part of a gateway takes an event of the node's settlement channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recipient {
+    Pool,
+    PeerLinks,
+    Both,
+}
+
+impl Recipient {
+    /// The pool learns of the other gateways only from [`PeerLinks::poll_event`].
+    pub fn select(event: &ServiceEvent) -> Self {
+        match event {
+            ServiceEvent::LinkUp { peer, .. }
+            | ServiceEvent::LinkDown { peer }
+            | ServiceEvent::Message { peer, .. }
+                if peer.is_gateway() =>
+            {
+                Self::PeerLinks
+            }
+            ServiceEvent::LinkUp { .. }
+            | ServiceEvent::LinkDown { .. }
+            | ServiceEvent::ManifestChanged(_) => Self::Both,
+            ServiceEvent::Message { payload, .. } => match decode_tagged(TRANSPORT_TAG, payload) {
+                Some(Message::Beacon(_) | Message::Tunnel { .. }) => Self::PeerLinks,
+                _ => Self::Pool,
+            },
+            _ => Self::Pool,
+        }
+    }
+}
+
+/// It never waits for the disk, so a gateway process runs it on a thread and a socket of its own.
+///
+/// After any input, and at [`Self::poll_timeout`], the caller drains [`Self::poll_transmit`], and then
+/// [`Self::poll_mesh_output`] and [`Self::poll_event`].
+pub struct PeerLinks {
+    manifest: NodeManifest,
+    secret: SecretKey,
+    entropy: Box<dyn CryptoRng + Send>,
+    links: BTreeMap<NodeId, BulkLink>,
+    tunnels: Tunnels,
+    /// Those of removed links.
+    events: VecDeque<ServiceEvent>,
+    mesh_outputs: VecDeque<ServiceOutput>,
+}
+
+impl PeerLinks {
+    /// `entropy` is like that of [`nexbridge_protocol::Node::new`].
+    pub fn new(
+        now: Instant,
+        manifest: &NodeManifest,
+        secret: &SecretKey,
+        entropy: impl CryptoRng + Send + 'static,
+    ) -> Self {
+        let mut peer_links = Self {
+            manifest: manifest.clone(),
+            secret: secret.clone(),
+            entropy: Box::new(entropy),
+            links: BTreeMap::new(),
+            tunnels: Tunnels::new(manifest.member.id, secret),
+            events: VecDeque::new(),
+            mesh_outputs: VecDeque::new(),
+        };
+        peer_links.apply_manifest(now, manifest);
+        peer_links
+    }
+
+    fn apply_manifest(&mut self, now: Instant, manifest: &NodeManifest) {
+        self.manifest = manifest.clone();
+        let mut previous_links = std::mem::take(&mut self.links);
+        for peer in (manifest.neighbors.iter()).filter(|member| member.id.is_gateway()) {
+            let mut link = previous_links.remove(&peer.id).unwrap_or_else(|| {
+                BulkLink::new(now, (manifest, &self.secret), peer, &mut self.entropy)
+            });
+            link.set_peer(now, peer, &mut self.entropy);
+            self.links.insert(peer.id, link);
+        }
+        let removed_peers = previous_links.into_keys();
+        (self.events).extend(removed_peers.map(|peer| ServiceEvent::LinkDown { peer }));
+    }
+
+    /// Takes the node's events for which [`Recipient::select`] names it.
+    pub fn handle_mesh_event(&mut self, now: Instant, event: &ServiceEvent) {
+        match *event {
+            ServiceEvent::LinkUp { peer, .. } => self.tunnels.set_link_state(peer, true),
+            ServiceEvent::LinkDown { peer } => self.tunnels.set_link_state(peer, false),
+            ServiceEvent::ManifestChanged(ref manifest) => self.apply_manifest(now, manifest),
+            ServiceEvent::Message { peer, ref payload } => {
+                match decode_tagged(TRANSPORT_TAG, payload) {
+                    Some(Message::Beacon(beacon)) => {
+                        (self.tunnels).handle_beacon(now, peer, &beacon, &self.manifest.parameters)
+                    }
+                    Some(Message::Tunnel { packet, .. }) => {
+                        self.handle_datagram(now, None, &packet)
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes any bytes. `source` is `None` if sites have carried them.
+    pub fn handle_datagram(&mut self, now: Instant, source: Option<SocketAddr>, datagram: &[u8]) {
+        if let Some(peer) = find_bulk_sender(datagram)
+            && let Some(link) = self.links.get_mut(&peer)
+            && let Err(error) = link.handle_datagram(now, source, datagram, &mut self.entropy)
+        {
+            log::trace!("dropping a bulk datagram from {peer}: {error}");
+        }
+    }
+
+    /// Takes an output of the pool. Returns it if it is for a site.
+    pub fn send_output(&mut self, now: Instant, output: ServiceOutput) -> Option<ServiceOutput> {
+        match output {
+            ServiceOutput::Send { peer, payload } if peer.is_gateway() => {
+                self.links.get_mut(&peer)?.send_message(payload);
+            }
+            ServiceOutput::SendReliable { peer, payload } if peer.is_gateway() => {
+                (self.links.get_mut(&peer)?).send_reliable_message(
+                    now,
+                    &payload,
+                    &mut self.entropy,
+                );
+            }
+            output => return Some(output),
+        }
+        None
+    }
+
+    /// Takes [`super::Pool::awaits_gateways`].
+    pub fn set_awaits_gateways(&mut self, awaits_gateways: bool) {
+        self.tunnels.awaits_gateways = awaits_gateways;
+    }
+
+    /// Writes the next datagram for the socket to the start of `datagram`.
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        datagram: &mut [u8; MAX_DATAGRAM_LENGTH],
+    ) -> Option<Transmit> {
+        let parameters = &self.manifest.parameters;
+        for (&peer, link) in &mut self.links {
+            let next_hop = self.tunnels.find_next_hop(now, peer);
+            link.set_relayed(next_hop.is_some());
+            if now >= link.poll_timeout() {
+                link.handle_timeout(now, &mut self.entropy);
+            }
+            while let Some((destination, length)) = link.poll_transmit(now, datagram) {
+                if let Some(next_hop) = next_hop {
+                    let message = Message::Tunnel {
+                        destination_index: peer.get_gateway_index()?,
+                        remaining_hop_count: 2 * compute_standby_distance(parameters),
+                        packet: datagram[..length].to_vec(),
+                    };
+                    self.mesh_outputs.push_back(message.build_output(next_hop));
+                } else if let Some(destination) = destination {
+                    return Some(Transmit {
+                        peer,
+                        destination,
+                        length,
+                    });
+                }
+            }
+        }
+        (self.mesh_outputs).extend(self.tunnels.poll_beacons(now, parameters));
+        None
+    }
+
+    /// Returns the next message for a site, which the node sends.
+    pub fn poll_mesh_output(&mut self) -> Option<ServiceOutput> {
+        self.mesh_outputs.pop_front()
+    }
+
+    /// Returns the next event for the pool.
+    pub fn poll_event(&mut self) -> Option<ServiceEvent> {
+        (self.events.pop_front()).or_else(|| self.links.values_mut().find_map(BulkLink::poll_event))
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let link_timeouts = self.links.values().map(BulkLink::poll_timeout);
+        link_timeouts.chain(self.tunnels.poll_timeout()).min()
+    }
+}
