@@ -31,6 +31,7 @@ impl Signable for PeriodOpening {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedPeriodOpening {
     pub ephemeral_key: [u8; 32],
+    #[serde(with = "serde_bytes")]
     pub ciphertext: Vec<u8>,
 }
 

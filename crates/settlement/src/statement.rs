@@ -112,6 +112,7 @@ impl StatementRoot {
 pub struct SealedStatement {
     /// Random, because a counter would repeat after a rollback.
     pub salt: [u8; 16],
+    #[serde(with = "serde_bytes")]
     pub ciphertext: Vec<u8>,
 }
 

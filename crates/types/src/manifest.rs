@@ -271,6 +271,19 @@ impl Signable for NodeManifest {
 
 impl Manifest {
     pub fn find_member_index(&self, id: NodeId) -> Option<usize> {
+        // Most fleets number their sites from 0 or 1, and a search of a large one misses the cache at every step.
+        let is_match = |index: &usize| {
+            self.members
+                .get(*index)
+                .is_some_and(|member| member.id == id)
+        };
+        if let Some(index) = [id.0, id.0.wrapping_sub(1)]
+            .map(|index| index as usize)
+            .into_iter()
+            .find(is_match)
+        {
+            return Some(index);
+        }
         self.members
             .binary_search_by_key(&id, |member| member.id)
             .ok()

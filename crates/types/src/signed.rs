@@ -21,8 +21,8 @@ pub trait Signable: Serialize {
     const DOMAIN: &'static str;
 
     fn to_signed_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(self, Self::DOMAIN.as_bytes().to_vec())
-            .expect("encoding into a Vec is infallible")
+        let encoded = postcard::to_stdvec(self).expect("encoding into a Vec is infallible");
+        [Self::DOMAIN.as_bytes(), &encoded].concat()
     }
 }
 

@@ -2,15 +2,14 @@
 
 use super::book::ExclusionList;
 use super::command::Item;
-use super::parallel::map_in_parallel;
 use crate::transport::call::compute_retry_period;
 use crate::{
     AcknowledgedReceipt, Certified, Commitment, GatewayKeys, Header, Receipt, ReceiptHash,
     Sequence, encode,
 };
 use nexbridge_types::{Instant, Manifest, NodeId, Signed};
-use std::collections::{BTreeMap, VecDeque};
-use std::num::NonZeroUsize;
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
 
 /// After this many of a site's retry periods, a poll makes it send its receipt again.
 const PENDING_RETRY_COUNT: u32 = 5;
@@ -18,12 +17,24 @@ const MAX_BATCH_LENGTH: usize = 256 << 10;
 /// Bounds the queue, with the number of sites, while no leader takes it.
 const MAX_SPARE_ITEM_COUNT: usize = 10_000;
 
+/// What [`verify_receipt`] computes.
+pub(super) struct Verified {
+    hash: ReceiptHash,
+    sum: Commitment,
+}
+
+struct PendingReceipt {
+    hash: ReceiptHash,
+    expires_at: Instant,
+    /// The receipt, from its way to the leader until it is in the log.
+    forwarded: Option<Box<Item>>,
+}
+
 /// A site has at most one receipt here, so none can crowd out another.
 #[derive(Default)]
 pub(super) struct Inbox {
     unverified_receipts: Vec<Signed<Receipt>>,
-    /// Each with its expiry time.
-    pending: BTreeMap<NodeId, (ReceiptHash, Instant)>,
+    pending: FxHashMap<NodeId, PendingReceipt>,
     queue: VecDeque<Item>,
 }
 
@@ -33,18 +44,26 @@ impl Inbox {
     }
 
     fn find_pending_hash(&self, now: Instant, site: NodeId) -> Option<&ReceiptHash> {
-        let (hash, expires_at) = self.pending.get(&site)?;
-        (now < *expires_at).then_some(hash)
+        let pending = self.pending.get(&site)?;
+        (now < pending.expires_at).then_some(&pending.hash)
     }
 
-    /// What was forwarded may be lost. Polls then bring the receipts in again.
-    pub fn forget_forwarded(&mut self) {
-        let pending = std::mem::take(&mut self.pending);
-        for item in &self.queue {
-            if let Item::Receipt(receipt, _) = item {
-                self.pending
-                    .extend(pending.get_key_value(&receipt.value.site));
-            }
+    /// Queues the forwarded receipts again, because a new leader or session may lack them.
+    pub fn requeue_forwarded(&mut self, now: Instant) {
+        self.pending.retain(|_, pending| now < pending.expires_at);
+        let mut forwarded = Vec::from_iter(
+            (self.pending.iter_mut())
+                .filter_map(|(site, pending)| Some((*site, pending.forwarded.take()?))),
+        );
+        forwarded.sort_unstable_by_key(|(site, _)| *site);
+        self.queue
+            .extend(forwarded.into_iter().map(|(_, item)| *item));
+    }
+
+    pub fn handle_logged(&mut self, receipt: &Signed<Receipt>) {
+        if let Some(pending) = self.pending.get_mut(&receipt.value.site) {
+            let is_same = |item: &mut Box<Item>| matches!(&**item, Item::Receipt(own, _) if own.signature == receipt.signature);
+            pending.forwarded.take_if(is_same);
         }
     }
 
@@ -58,29 +77,27 @@ impl Inbox {
         }
     }
 
-    /// Queues the valid receipts among those pushed since the last call.
-    pub fn verify_receipts(
+    pub fn take_unverified_receipts(&mut self) -> Vec<Signed<Receipt>> {
+        std::mem::take(&mut self.unverified_receipts)
+    }
+
+    pub fn push_verified_receipt(
         &mut self,
         now: Instant,
         manifest: &Manifest,
-        thread_count: NonZeroUsize,
+        receipt: Signed<Receipt>,
+        Verified { hash, sum }: Verified,
     ) {
-        let receipts = std::mem::take(&mut self.unverified_receipts);
-        let sums = map_in_parallel(&receipts, thread_count, |receipt| {
-            verify_receipt(manifest, receipt)
-        });
-        let expires_at =
-            now + PENDING_RETRY_COUNT * compute_retry_period(manifest.parameters.site_count);
-        for (receipt, sum) in receipts.into_iter().zip(sums) {
-            let site = receipt.value.site;
-            if let Some(sum) = sum
-                && self.has_room(manifest)
-                && self.find_pending_hash(now, site).is_none()
-            {
-                let hash = receipt.value.compute_hash();
-                self.pending.insert(site, (hash, expires_at));
-                self.queue.push_back(Item::Receipt(receipt, sum));
-            }
+        let site = receipt.value.site;
+        if self.has_room(manifest) && self.find_pending_hash(now, site).is_none() {
+            let retry_period = compute_retry_period(manifest.parameters.site_count);
+            let pending = PendingReceipt {
+                hash,
+                expires_at: now + PENDING_RETRY_COUNT * retry_period,
+                forwarded: None,
+            };
+            self.pending.insert(site, pending);
+            self.queue.push_back(Item::Receipt(receipt, sum));
         }
     }
 
@@ -146,14 +163,19 @@ impl Inbox {
             && let Some(item) = self.queue.pop_front()
         {
             length += encode(&item).len();
+            if let Item::Receipt(receipt, _) = &item
+                && let Some(pending) = self.pending.get_mut(&receipt.value.site)
+            {
+                pending.forwarded = Some(Box::new(item.clone()));
+            }
             items.push(item);
         }
         (length > 0).then_some((items, length))
     }
 }
 
-/// Returns the sum of the commitments if `receipt` is valid.
-fn verify_receipt(manifest: &Manifest, receipt: &Signed<Receipt>) -> Option<Commitment> {
+/// Returns `None` if `receipt` is invalid.
+pub(super) fn verify_receipt(manifest: &Manifest, receipt: &Signed<Receipt>) -> Option<Verified> {
     let member = manifest.find_member(receipt.value.site)?;
     let is_valid = receipt.value.fleet_id == manifest.parameters.fleet_id
         && receipt.value.is_well_formed()
@@ -161,7 +183,10 @@ fn verify_receipt(manifest: &Manifest, receipt: &Signed<Receipt>) -> Option<Comm
     if !is_valid {
         return None;
     }
-    Some(receipt.value.sum_commitments()?.compress())
+    Some(Verified {
+        hash: receipt.value.compute_hash(),
+        sum: receipt.value.sum_commitments()?.compress(),
+    })
 }
 
 pub(super) fn is_genuine_header(manifest: &Manifest, header: &Certified<Header>) -> bool {

@@ -50,7 +50,8 @@ pub(super) struct Leader {
     /// The index of the last command other than `Items`. Each of those is built from the applied state,
     /// so the next one waits for it.
     pub control_index: u64,
-    queue: VecDeque<Item>,
+    /// Each with the length and the hash of its encoding.
+    queue: VecDeque<(Item, usize, [u8; 32])>,
     /// The hashes of the items in `queue`. Gateways forward an item again while it is not in the log.
     queued_hashes: BTreeSet<[u8; 32]>,
     price_lists: BTreeMap<u64, Signed<PriceList>>,
@@ -77,11 +78,10 @@ impl Leader {
     }
 
     pub fn push_item(&mut self, item: Item) {
-        if self
-            .queued_hashes
-            .insert(blake3::hash(&encode(&item)).into())
-        {
-            self.queue.push_back(item);
+        let bytes = encode(&item);
+        let hash = blake3::hash(&bytes).into();
+        if self.queued_hashes.insert(hash) {
+            self.queue.push_back((item, bytes.len(), hash));
         }
     }
 
@@ -104,13 +104,10 @@ impl Leader {
         let mut items = Vec::new();
         // Leaves room for the command's level, tag and count.
         let mut length = 16;
-        while let Some(item) = self.queue.pop_front() {
-            let bytes = encode(&item);
-            if length + bytes.len() > MAX_COMMAND_LENGTH {
-                self.queue.push_front(item);
-                break;
-            }
-            self.queued_hashes.remove(blake3::hash(&bytes).as_bytes());
+        while let Some((item, item_length, hash)) = (self.queue)
+            .pop_front_if(|(_, item_length, _)| length + *item_length <= MAX_COMMAND_LENGTH)
+        {
+            self.queued_hashes.remove(&hash);
             if !view.book.is_acceptable(view.store, &item)? {
                 continue;
             }
@@ -139,7 +136,7 @@ impl Leader {
             {
                 self.restoration_deadline = now + RESTORATION_TIMEOUT;
             }
-            length += bytes.len();
+            length += item_length;
             items.push(item);
         }
         Ok((!items.is_empty()).then_some(Command::Items(items)))

@@ -46,6 +46,7 @@ mod tunnels;
 pub(crate) use book::is_genuine_exclusion_replica;
 pub use linked_pool::LinkedPool;
 pub use nexbridge_log::{Membership, is_quorum};
+pub use parallel::Workers;
 pub use peer_links::{PeerLinks, Recipient};
 pub use pool::{MAX_READ_INDEX_AGE, Pool, PoolStatus, build_withdrawal};
 pub use prices::{MAX_PRICE_CHANGE_COUNT, PriceChange, PriceError, PriceList, PriceOutcome};

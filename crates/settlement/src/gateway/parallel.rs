@@ -1,30 +1,58 @@
-//! Spreads a batch of signature operations over several cores.
+//! Spreads the curve arithmetic of a step over several cores. No result depends on their number.
 
-use std::num::NonZeroUsize;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use std::io;
 
-/// Starting a thread costs about as much as two signatures.
-const MIN_CHUNK_LENGTH: usize = 32;
+/// Waking a thread for fewer inputs costs more than it saves.
+const MIN_CHUNK_LENGTH: usize = 8;
 
-/// Returns the results in the order of `inputs`, so they do not depend on `thread_count`.
-pub(super) fn map_in_parallel<I: Sync, O: Send>(
-    inputs: &[I],
-    thread_count: NonZeroUsize,
-    function: impl Fn(&I) -> O + Sync,
-) -> Vec<O> {
-    let chunk_length = inputs.len().div_ceil(thread_count.get());
-    let mut chunks = inputs.chunks(chunk_length.max(MIN_CHUNK_LENGTH));
-    let Some(own_chunk) = chunks.next() else {
-        return Vec::new();
-    };
-    let map_chunk = |chunk: &[I]| Vec::from_iter(chunk.iter().map(&function));
-    std::thread::scope(|scope| {
-        let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(|| map_chunk(chunk))));
-        let mut outputs = map_chunk(own_chunk);
-        for thread in threads {
-            outputs.extend(thread.join().expect("`function` does not panic"));
+/// The default has no threads, and does all work on the caller's.
+#[derive(Default)]
+pub struct Workers(Option<ThreadPool>);
+
+impl Workers {
+    pub fn start(thread_count: usize) -> io::Result<Self> {
+        let builder = ThreadPoolBuilder::new().num_threads(thread_count);
+        let threads = builder.thread_name(|_| "pool-worker".to_owned()).build();
+        Ok(Self(Some(threads.map_err(io::Error::other)?)))
+    }
+
+    /// Returns the results in the order of `inputs`.
+    pub(super) fn map_inputs<I: Sync, O: Send>(
+        &self,
+        inputs: &[I],
+        function: impl Fn(&I) -> O + Send + Sync,
+    ) -> Vec<O> {
+        match &self.0 {
+            Some(threads) if inputs.len() > MIN_CHUNK_LENGTH => threads.install(|| {
+                (inputs
+                    .par_iter()
+                    .with_min_len(MIN_CHUNK_LENGTH)
+                    .map(function))
+                .collect()
+            }),
+            _ => inputs.iter().map(function).collect(),
         }
-        outputs
-    })
+    }
+
+    /// Like [`Self::map_inputs`], while the caller's thread runs `task`.
+    pub(super) fn map_inputs_during<I: Sync, O: Send, T>(
+        &self,
+        inputs: &[I],
+        function: impl Fn(&I) -> O + Send + Sync,
+        task: impl FnOnce() -> T,
+    ) -> (Vec<O>, T) {
+        let Some(threads) = self.0.as_ref().filter(|_| !inputs.is_empty()) else {
+            return (self.map_inputs(inputs, function), task());
+        };
+        let mut outputs = Vec::new();
+        let result = threads.in_place_scope(|scope| {
+            scope.spawn(|_| outputs = self.map_inputs(inputs, function));
+            task()
+        });
+        (outputs, result)
+    }
 }
 
 #[cfg(test)]
@@ -33,11 +61,14 @@ mod tests {
 
     #[test]
     fn outputs_keep_the_order_of_the_inputs() {
-        for (input_count, thread_count) in [(0, 4), (5, 4), (1001, 1), (1001, 4)] {
-            let inputs = Vec::from_iter(0..input_count);
-            let thread_count = NonZeroUsize::new(thread_count).unwrap();
-            let outputs = map_in_parallel(&inputs, thread_count, |input| input + 1);
-            assert_eq!(outputs, Vec::from_iter(1..=input_count));
+        for workers in [Workers::default(), Workers::start(4).unwrap()] {
+            for input_count in [0, 5, 1001] {
+                let inputs = Vec::from_iter(0..input_count);
+                let task = || workers.map_inputs(&inputs, |input| input + 1);
+                let outputs = workers.map_inputs_during(&inputs, |input| input + 1, task);
+                let expected = Vec::from_iter(1..=input_count);
+                assert_eq!(outputs, (expected.clone(), expected));
+            }
         }
     }
 }

@@ -133,15 +133,18 @@ pub(super) struct StoredSignature {
 }
 
 impl<Row: Serialize + DeserializeOwned> Table<Row> {
-    fn encode_key(&self, [first, second]: Key) -> Vec<u8> {
-        [&[self.0][..], &first.to_be_bytes(), &second.to_be_bytes()].concat()
+    fn encode_key(&self, [first, second]: Key) -> [u8; 9] {
+        let mut bytes = [self.0; 9];
+        bytes[1..5].copy_from_slice(&first.to_be_bytes());
+        bytes[5..].copy_from_slice(&second.to_be_bytes());
+        bytes
     }
 
     /// Returns the first key of `keys`, and the successor of the last.
     fn encode_range(&self, keys: RangeInclusive<Key>) -> (Vec<u8>, Vec<u8>) {
         (
-            self.encode_key(*keys.start()),
-            [self.encode_key(*keys.end()), vec![0]].concat(),
+            self.encode_key(*keys.start()).to_vec(),
+            [&self.encode_key(*keys.end())[..], &[0]].concat(),
         )
     }
 

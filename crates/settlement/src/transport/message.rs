@@ -4,7 +4,7 @@ use super::gateway_routes::Beacon;
 use super::log_replicas::{Inventory, LogReplica, LogReplicaKey};
 use crate::{
     AcknowledgedReceipt, Acknowledgement, Certified, Header, Interval, Receipt, ReceiptHash,
-    Sequence, decode,
+    Sequence, decode, encode,
 };
 use nexbridge_types::{NodeId, ServiceOutput, Signed};
 use serde::de::DeserializeOwned;
@@ -162,7 +162,7 @@ pub(crate) fn decode_tagged<T: DeserializeOwned>(tag: u8, payload: &[u8]) -> Opt
 }
 
 pub(crate) fn encode_tagged(tag: u8, value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, vec![tag]).expect("encoding into a Vec is infallible")
+    encode(&(tag, value))
 }
 
 impl Message {

@@ -175,7 +175,6 @@ impl DiskStore {
     pub fn evict_cached_pages(&self) -> io::Result<()> {
         evict_file_pages(&self.database_file);
         self.archive.evict_cached_pages();
-        self.rows.clear_cache();
         (self.connection.execute_batch("PRAGMA shrink_memory")).map_err(convert_error)
     }
 

@@ -7,6 +7,7 @@ mod disk;
 mod link_thread;
 pub(super) mod routes;
 mod row_buffer;
+mod row_cache;
 mod rows;
 mod scrubber;
 mod service;

@@ -6,12 +6,13 @@
 
 use super::checksum::{append_checksum, build_corruption_error, verify_command};
 use super::disk::convert_error;
-use super::rows::{delete_rows, read_rows, read_value, write_rows};
+use super::row_cache::RowCache;
+use super::rows::{Lookup, delete_rows, look_up_key, read_rows, read_value, write_rows};
 use nexbridge_settlement::{decode, encode};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -24,33 +25,6 @@ const MERGE_ROW_COUNT: usize = 2_048;
 /// Beyond this length in bytes, each commit merges more rows than it adds. That bounds the memory and a start's
 /// replay. An interval of 100,000 sites takes half of it.
 const MAX_JOURNAL_LENGTH: usize = 256 << 20;
-/// Holds the rows that the receipts between their arrival and their acknowledgement have read.
-const MAX_CACHED_ROW_COUNT: usize = 1 << 17;
-
-const PACKED_KEY_LENGTH: usize = size_of::<u128>();
-
-/// A key's bytes, zero padding and the key's length, so that it orders like the key without an allocation.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct PackedKey(u128);
-
-impl PackedKey {
-    fn new(key: &[u8]) -> Self {
-        assert!(key.len() < PACKED_KEY_LENGTH, "the key {key:?} is too long");
-        let mut bytes = [0; PACKED_KEY_LENGTH];
-        bytes[..key.len()].copy_from_slice(key);
-        bytes[PACKED_KEY_LENGTH - 1] = key.len() as u8;
-        Self(u128::from_be_bytes(bytes))
-    }
-
-    fn to_vec(self) -> Vec<u8> {
-        let bytes = self.0.to_be_bytes();
-        bytes[..usize::from(bytes[PACKED_KEY_LENGTH - 1])].to_vec()
-    }
-}
-
-fn pack_range(keys: &Range<&[u8]>) -> Range<PackedKey> {
-    PackedKey::new(keys.start)..PackedKey::new(keys.end)
-}
 
 /// A record of the journal is a sequence of these. They are stored, so variants may only be appended.
 #[derive(Serialize, Deserialize)]
@@ -66,8 +40,7 @@ enum Change<'a> {
 /// The caller begins a transaction before each write, and calls [`Self::prepare_commit`] before it commits.
 #[derive(Default)]
 pub(super) struct RowBuffer {
-    /// They replace the rows of `pool_rows`.
-    unmerged_rows: BTreeMap<PackedKey, Vec<u8>>,
+    cache: RefCell<RowCache>,
     /// The encoded changes since the last commit.
     record: Vec<u8>,
     /// Their number.
@@ -75,8 +48,6 @@ pub(super) struct RowBuffer {
     record_count: u64,
     /// In bytes.
     journal_length: usize,
-    /// What `pool_rows` has or lacks.
-    cached_rows: RefCell<HashMap<PackedKey, Option<Vec<u8>>>>,
 }
 
 impl RowBuffer {
@@ -106,14 +77,10 @@ impl RowBuffer {
     }
 
     fn apply_change(&mut self, change: &Change) {
+        let cache = self.cache.get_mut();
         match *change {
-            Change::Put(key, value) => {
-                (self.unmerged_rows).insert(PackedKey::new(key), value.to_vec());
-            }
-            Change::DeleteRange(start, end) => {
-                let keys = pack_range(&(start..end));
-                (self.unmerged_rows.extract_if(keys, |_, _| true)).for_each(drop);
-            }
+            Change::Put(key, value) => cache.insert_unmerged_row(key, value),
+            Change::DeleteRange(start, end) => cache.remove_unmerged_rows(start..end),
         }
     }
 
@@ -124,20 +91,20 @@ impl RowBuffer {
     }
 
     pub fn get_value(&self, connection: &Connection, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        let packed_key = PackedKey::new(key);
-        if let Some(value) = self.unmerged_rows.get(&packed_key) {
-            return Ok(Some(value.clone()));
+        let mut cache = self.cache.borrow_mut();
+        if let Some(value) = cache.find_value(key) {
+            return Ok(value);
         }
-        let mut cached_rows = self.cached_rows.borrow_mut();
-        if let Some(value) = cached_rows.get(&packed_key) {
-            return Ok(value.clone());
+        match look_up_key(connection, key)? {
+            Lookup::Found(value) => {
+                cache.insert_merged_row(key, &value);
+                Ok(Some(value))
+            }
+            Lookup::Gap(start, end) => {
+                cache.insert_gap(&start, &end);
+                Ok(None)
+            }
         }
-        if cached_rows.len() >= MAX_CACHED_ROW_COUNT {
-            cached_rows.clear();
-        }
-        let value = read_value(connection, key)?;
-        cached_rows.insert(packed_key, value.clone());
-        Ok(value)
     }
 
     /// Returns the values of the first `max_count` keys in `keys`.
@@ -147,9 +114,9 @@ impl RowBuffer {
         keys: Range<&[u8]>,
         max_count: usize,
     ) -> io::Result<Vec<Vec<u8>>> {
-        let unmerged = self.unmerged_rows.range(pack_range(&keys)).take(max_count);
-        let mut rows = BTreeMap::from_iter(read_rows(connection, keys, max_count)?);
-        rows.extend(unmerged.map(|(key, value)| (key.to_vec(), value.clone())));
+        let mut rows = BTreeMap::from_iter(read_rows(connection, keys.clone(), max_count)?);
+        let cache = self.cache.borrow();
+        rows.extend(cache.iterate_unmerged_rows(&keys).take(max_count));
         Ok(rows.into_values().take(max_count).collect())
     }
 
@@ -159,18 +126,14 @@ impl RowBuffer {
 
     pub fn delete_range(&mut self, connection: &Connection, keys: Range<&[u8]>) -> io::Result<()> {
         self.record_change(&Change::DeleteRange(keys.start, keys.end));
-        if delete_rows(connection, keys)? > 0 {
-            self.clear_cache();
+        for key in delete_rows(connection, keys)? {
+            self.cache.get_mut().remove_merged_row(&key);
         }
         Ok(())
     }
 
-    pub fn clear_cache(&self) {
-        self.cached_rows.take();
-    }
-
     pub fn has_unmerged_rows(&self) -> bool {
-        !self.unmerged_rows.is_empty()
+        self.cache.borrow().count_unmerged_rows() > 0
     }
 
     /// Makes the open transaction hold every change, and returns their number.
@@ -180,9 +143,10 @@ impl RowBuffer {
         if self.journal_length > MAX_JOURNAL_LENGTH {
             self.write_first_rows(connection, change_count + MERGE_ROW_COUNT)?;
         }
-        if self.unmerged_rows.len() <= MAX_DIRECT_ROW_COUNT {
+        if self.cache.get_mut().count_unmerged_rows() <= MAX_DIRECT_ROW_COUNT {
             self.write_first_rows(connection, MAX_DIRECT_ROW_COUNT)?;
             self.clear_journal(connection)?;
+            self.cache.get_mut().evict_unused_rows();
         } else if change_count > 0 {
             self.append_record(connection, &record)?;
         }
@@ -210,13 +174,8 @@ impl RowBuffer {
     }
 
     fn write_first_rows(&mut self, connection: &Connection, max_count: usize) -> io::Result<()> {
-        let cached_rows = self.cached_rows.get_mut();
-        let rows = std::iter::from_fn(|| self.unmerged_rows.pop_first()).take(max_count);
-        let rows = rows.map(|(key, value)| {
-            cached_rows.remove(&key);
-            (key.to_vec(), value)
-        });
-        write_rows(connection, rows)
+        let rows = std::iter::from_fn(|| self.cache.get_mut().take_unmerged_row());
+        write_rows(connection, rows.take(max_count))
     }
 
     fn clear_journal(&mut self, connection: &Connection) -> io::Result<()> {

@@ -80,9 +80,25 @@ fn read_last_row(connection: &Connection, end: &[u8]) -> io::Result<Row> {
     Ok(row)
 }
 
-pub(super) fn read_value(connection: &Connection, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+pub(super) enum Lookup {
+    Found(Vec<u8>),
+    /// No row lies between these two keys. The second is empty after the last row.
+    Gap(Vec<u8>, Vec<u8>),
+}
+
+pub(super) fn look_up_key(connection: &Connection, key: &[u8]) -> io::Result<Lookup> {
     let row = read_last_row(connection, &build_successor(key))?;
-    Ok((row.key == key).then_some(row.value))
+    if row.key == key {
+        return Ok(Lookup::Found(row.value));
+    }
+    Ok(Lookup::Gap(row.key, row.next_key))
+}
+
+pub(super) fn read_value(connection: &Connection, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+    Ok(match look_up_key(connection, key)? {
+        Lookup::Found(value) => Some(value),
+        Lookup::Gap(..) => None,
+    })
 }
 
 /// Returns the first `max_count` keys in `keys`, each with its value.
@@ -150,22 +166,22 @@ pub(super) fn write_rows(
     unwritten_row.iter().try_for_each(write_row)
 }
 
-/// Returns the number of deleted rows. `keys` must not start with the empty key.
-pub(super) fn delete_rows(connection: &Connection, keys: Range<&[u8]>) -> io::Result<usize> {
+/// Returns the deleted keys. `keys` must not start with the empty key.
+pub(super) fn delete_rows(connection: &Connection, keys: Range<&[u8]>) -> io::Result<Vec<Vec<u8>>> {
     // A row whose damaged key lies in the range must not vanish unnoticed.
-    let row_count = read_rows(connection, keys.clone(), usize::MAX)?.len();
-    if row_count == 0 {
-        return Ok(0);
+    let pairs = read_rows(connection, keys.clone(), usize::MAX)?;
+    if pairs.is_empty() {
+        return Ok(Vec::new());
     }
     let mut previous = read_last_row(connection, keys.start)?;
     previous.next_key = read_last_row(connection, keys.end)?.next_key;
     previous.write(connection).map_err(convert_error)?;
     let statement = connection.prepare_cached("DELETE FROM pool_rows WHERE key >= ?1 AND key < ?2");
     let outcome = statement.and_then(|mut statement| statement.execute([keys.start, keys.end]));
-    if outcome.map_err(convert_error)? != row_count {
+    if outcome.map_err(convert_error)? != pairs.len() {
         return Err(build_order_error());
     }
-    Ok(row_count)
+    Ok(pairs.into_iter().map(|(key, _)| key).collect())
 }
 
 /// Creates the table, or adds the next keys and the checksums to that of release 0.2.0, in one transaction.

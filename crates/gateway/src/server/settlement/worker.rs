@@ -10,7 +10,7 @@ use nexbridge_fleet::update::ManifestStore;
 use nexbridge_migration::manifest::version_1::is_version_1;
 use nexbridge_node::{RuntimeHandle, read_clock, read_wall_clock};
 use nexbridge_settlement::Period;
-use nexbridge_settlement::gateway::{Pool, PoolStatus, build_withdrawal};
+use nexbridge_settlement::gateway::{Pool, PoolStatus, Workers, build_withdrawal};
 use nexbridge_types::{Instant, Manifest, NodeId, SecretKey, ServiceEvent, ServiceOutput};
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
@@ -25,7 +25,7 @@ use std::{fs, io};
 /// dropped beyond twice as many.
 const MAX_QUEUED_LENGTH: usize = 64 << 20;
 /// The sites' messages wait for everything else, and a step takes only this many, about 30 ms of work.
-const MAX_STEP_SITE_MESSAGE_COUNT: usize = 256;
+const MAX_STEP_SITE_MESSAGE_COUNT: usize = 512;
 /// The inputs of this period share one commit, one log entry and one message to each gateway.
 const MIN_STEP_PERIOD: Duration = Duration::from_millis(10);
 /// The store's buffered rows are merged once no step has changed more than `MAX_IDLE_CHANGE_COUNT` for this long.
@@ -36,10 +36,14 @@ const RESTART_DELAY: Duration = Duration::from_secs(5);
 /// corrupt before they have been current would only fill the disk.
 const MAX_REPLACEMENT_COUNT: u32 = 2;
 
-/// Leaves half of the cores to dispatch and the API.
-pub(super) fn choose_thread_count() -> NonZeroUsize {
+/// Leaves a core each to the pool's thread, to dispatch, and to the peer links with the API.
+fn start_workers() -> io::Result<Workers> {
+    const RESERVED_CORE_COUNT: usize = 3;
+    /// A step has no work for more.
+    const MAX_THREAD_COUNT: usize = 12;
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    NonZeroUsize::new(core_count / 2).unwrap_or(NonZeroUsize::MIN)
+    let thread_count = (core_count.saturating_sub(RESERVED_CORE_COUNT)).max(core_count / 2);
+    Workers::start(thread_count.clamp(1, MAX_THREAD_COUNT))
 }
 
 pub(super) type Job = Box<dyn FnOnce(&mut Pool<DiskStore>) -> io::Result<()> + Send>;
@@ -220,7 +224,7 @@ impl Worker {
             rand::random(),
             store,
         )?;
-        pool.set_thread_count(choose_thread_count());
+        pool.set_workers(start_workers()?);
         for &peer in &self.up_peers {
             pool.process_event(
                 read_clock(),

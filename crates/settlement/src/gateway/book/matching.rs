@@ -55,12 +55,14 @@ impl Book {
         store: &mut impl Store,
         last_interval: Interval,
     ) -> io::Result<()> {
-        let end = (last_interval + 1, NodeId(0));
-        for (_, entry) in self.timely_receipts.range(..end) {
-            let decision = self.decide_receipt(store, entry, true)?;
+        let is_expired = |(interval, _): &(Interval, NodeId)| *interval <= last_interval;
+        let mut keys = Vec::from_iter(self.timely_receipts.keys().copied().filter(is_expired));
+        keys.sort_unstable();
+        for key in &keys {
+            let decision = self.decide_receipt(store, &self.timely_receipts[key], true)?;
             self.decisions.extend(decision);
         }
-        self.timely_receipts = self.timely_receipts.split_off(&end);
+        self.timely_receipts.retain(|key, _| !is_expired(key));
         self.progress.first_open_interval =
             self.progress.first_open_interval.max(last_interval + 1);
         TIMELY_RECEIPTS.delete_range(store, [0; 2]..=[last_interval, u32::MAX])

@@ -14,6 +14,7 @@ pub(super) use exclusions::{
 };
 
 use super::command::{Command, Item, Location};
+use super::parallel::Workers;
 use super::store::Store;
 use super::tables::{
     CHAINS, Cursor, EXCLUSIONS, FIRST_NEW_INTERVAL, HEADERS, PERIODS, PRICE_REPLICA_SEQUENCE,
@@ -22,7 +23,8 @@ use super::tables::{
 use crate::{Acknowledgement, Header, Interval};
 use nexbridge_log::Position;
 use nexbridge_types::{Manifest, NodeId};
-use std::collections::BTreeMap;
+use receipts::{Digest, compute_digests};
+use rustc_hash::FxHashMap;
 use std::io;
 
 /// What a command has made final, and the gateways therefore sign.
@@ -36,7 +38,7 @@ pub(super) struct Book {
     /// Equal to the stored row between calls.
     pub progress: Progress,
     /// A copy of `TIMELY_RECEIPTS`, because each receipt looks up all of its neighbors' neighbors.
-    timely_receipts: BTreeMap<(Interval, NodeId), TimelyReceipt>,
+    timely_receipts: FxHashMap<(Interval, NodeId), TimelyReceipt>,
     /// A copy of `FIRST_NEW_INTERVAL`.
     first_new_interval: Option<Interval>,
     /// A copy of `EXCLUSIONS`.
@@ -82,7 +84,7 @@ impl Book {
     pub fn apply_entry(
         &mut self,
         store: &mut impl Store,
-        manifest: &Manifest,
+        (manifest, workers): (&Manifest, &Workers),
         position: Position,
         command: Option<Command>,
     ) -> io::Result<()> {
@@ -116,12 +118,13 @@ impl Book {
             }
             Some(Command::Admission(sequence)) => self.admit_sites(store, sequence)?,
             Some(Command::Items(items)) => {
-                for (item_index, item) in items.iter().enumerate() {
+                let digests = compute_digests(store, workers, &items)?;
+                for (item_index, (item, digest)) in items.iter().zip(digests).enumerate() {
                     let location = Location {
                         log_index: position.index,
                         item_index,
                     };
-                    self.apply_item(store, manifest, location, item)?;
+                    self.apply_item(store, manifest, location, item, digest)?;
                 }
             }
         }
@@ -146,13 +149,14 @@ impl Book {
         manifest: &Manifest,
         location: Location,
         item: &Item,
+        digest: Option<Digest>,
     ) -> io::Result<()> {
         if !self.is_acceptable(store, item)? {
             return Ok(());
         }
         match item {
             Item::Receipt(receipt, sum) => {
-                self.accept_receipt(store, manifest, location, &receipt.value, *sum)
+                self.accept_receipt(store, manifest, location, (&receipt.value, *sum), digest)
             }
             Item::RestoredReceipt(receipt, acknowledgement) => {
                 self.restore_receipt(store, location, &receipt.value, acknowledgement)

@@ -1,15 +1,71 @@
 //! Which receipts the log accepts, and everything in their acknowledgements but the matches.
 
 use super::Book;
-use crate::gateway::command::{Location, build_corruption_error};
+use crate::gateway::command::{Item, Location, build_corruption_error};
+use crate::gateway::parallel::Workers;
 use crate::gateway::store::Store;
 use crate::gateway::tables::{
     CHAINS, Chain, Cursor, HEADERS, PERIOD_RECEIPTS, PERIODS, RECEIPTS, ReceiptRow,
     UNRETURNED_SEQUENCES, read_last_receipt,
 };
-use crate::{Acknowledgement, Commitment, CommitmentSum, Receipt};
+use crate::{Acknowledgement, Commitment, Period, Receipt, ReceiptHash};
 use nexbridge_types::{Manifest, NodeId};
 use std::io;
+
+/// The costly part of an acknowledgement.
+pub(super) struct Digest {
+    receipt_hash: ReceiptHash,
+    /// The site's sum in the receipt's period before it, and with it.
+    previous_sum: Commitment,
+    period_sum: Commitment,
+}
+
+impl Digest {
+    /// Returns `None` if either commitment is invalid.
+    fn compute(receipt: &Receipt, sum: Commitment, previous_sum: Commitment) -> Option<Self> {
+        Some(Self {
+            receipt_hash: receipt.compute_hash(),
+            previous_sum,
+            period_sum: (previous_sum.decompress()? + sum.decompress()?).compress(),
+        })
+    }
+}
+
+/// The default commitment is that of the empty sum.
+fn read_period_sum(store: &impl Store, site: NodeId, period: Period) -> io::Result<Commitment> {
+    let last = read_last_receipt(store, site)?.map(|row| row.acknowledgement);
+    Ok((last.filter(|last| last.period == period))
+        .map_or_else(Commitment::default, |last| last.period_sum))
+}
+
+/// Computes the digests of the receipts in `items` in parallel. An earlier item may outdate one.
+pub(super) fn compute_digests(
+    store: &impl Store,
+    workers: &Workers,
+    items: &[Item],
+) -> io::Result<Vec<Option<Digest>>> {
+    let read_input = |item| {
+        let &Item::Receipt(ref receipt, sum) = item else {
+            return Ok(None);
+        };
+        let receipt = &receipt.value;
+        let mut previous_sum = Commitment::default();
+        if let Some(interval) = receipt.get_last_interval()
+            && let Some(header) = HEADERS.get(store, [interval, 0])?
+        {
+            previous_sum = read_period_sum(store, receipt.site, header.period)?;
+        }
+        Ok(Some((receipt, sum, previous_sum)))
+    };
+    let inputs = items
+        .iter()
+        .map(read_input)
+        .collect::<io::Result<Vec<_>>>()?;
+    Ok(workers.map_inputs(&inputs, |input| {
+        let (receipt, sum, previous_sum) = (*input)?;
+        Digest::compute(receipt, sum, previous_sum)
+    }))
+}
 
 impl Book {
     /// The first receipt for a sequence wins. It must continue its predecessor within one period.
@@ -42,8 +98,8 @@ impl Book {
         store: &mut impl Store,
         manifest: &Manifest,
         location: Location,
-        receipt: &Receipt,
-        sum: Commitment,
+        (receipt, sum): (&Receipt, Commitment),
+        digest: Option<Digest>,
     ) -> io::Result<()> {
         let site = receipt.site;
         let (period, next) = match receipt.get_last_interval() {
@@ -59,26 +115,19 @@ impl Book {
                 (first.period, first)
             }
         };
-        let previous_sum = match read_last_receipt(store, site)? {
-            Some(row) if row.acknowledgement.period == period => {
-                row.acknowledgement.period_sum.decompress()
-            }
-            _ => Some(CommitmentSum::default()),
-        };
-        let (Some(previous_sum), Some(sum)) = (previous_sum, sum.decompress()) else {
-            return Err(build_corruption_error(format_args!(
-                "a commitment of site {site}"
-            )));
-        };
+        let previous_sum = read_period_sum(store, site, period)?;
+        let digest = (digest.filter(|digest| digest.previous_sum == previous_sum))
+            .or_else(|| Digest::compute(receipt, sum, previous_sum))
+            .ok_or_else(|| build_corruption_error(format_args!("a commitment of site {site}")))?;
         let weight_kwh = manifest.get_weight_kwh(site, next.weight_revision);
         let acknowledgement = Acknowledgement {
             fleet_id: receipt.fleet_id,
             site,
             sequence: receipt.sequence,
-            receipt_hash: receipt.compute_hash(),
+            receipt_hash: digest.receipt_hash,
             matched_links: 0,
             period,
-            period_sum: (previous_sum + sum).compress(),
+            period_sum: digest.period_sum,
             next_interval: next.interval,
             next_weight_kwh: weight_kwh
                 .try_into()

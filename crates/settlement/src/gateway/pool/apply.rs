@@ -5,7 +5,6 @@ use crate::Schedule;
 use crate::gateway::book::Decision;
 use crate::gateway::certificates::{Certifier, Subject, sign_decision, store_signature};
 use crate::gateway::command::{Command, Item};
-use crate::gateway::parallel::map_in_parallel;
 use crate::gateway::store::Store;
 use crate::gateway::tables::StoredSignature;
 use crate::transport::message::Message;
@@ -66,8 +65,10 @@ impl<S: Store> Pool<S> {
                 Some(Command::Items(items)) => {
                     item_count += items.len();
                     for item in items {
-                        if let Item::Report(site, _) = item {
-                            self.requests.changed_sites.insert(*site);
+                        match item {
+                            Item::Report(site, _) => _ = self.requests.changed_sites.insert(*site),
+                            Item::Receipt(receipt, _) => self.inbox.handle_logged(receipt),
+                            _ => {}
                         }
                     }
                 }
@@ -78,8 +79,12 @@ impl<S: Store> Pool<S> {
                 }
                 _ => {}
             }
-            self.book
-                .apply_entry(&mut self.store, &self.manifest, position, command)?;
+            self.book.apply_entry(
+                &mut self.store,
+                (&self.manifest, &self.workers),
+                position,
+                command,
+            )?;
             let is_recent = self.replica.get_commit_index() - index < MAX_SIGNING_LAG;
             for decision in std::mem::take(&mut self.book.decisions) {
                 self.handle_decision(now, decision, is_recent);
@@ -144,8 +149,9 @@ impl<S: Store> Pool<S> {
         &mut self,
         decisions: &[Decision],
     ) -> io::Result<Vec<(Subject, StoredSignature)>> {
-        let signatures = map_in_parallel(decisions, self.thread_count, |decision| {
-            sign_decision(self.own_index, &self.signing_key, decision)
+        let (own_index, key) = (self.own_index, &self.signing_key);
+        let signatures = self.workers.map_inputs(decisions, |decision| {
+            sign_decision(own_index, key, decision)
         });
         for &(subject, signature) in &signatures {
             self.add_signature(subject, signature)?;

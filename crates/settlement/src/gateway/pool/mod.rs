@@ -13,9 +13,10 @@ use super::book::{Book, Decision};
 use super::certificates::Certifier;
 use super::delivery::Delivery;
 use super::entry_sites::EntrySites;
-use super::inbox::Inbox;
+use super::inbox::{Inbox, verify_receipt};
 use super::leader::Leader;
 use super::links::{Links, PeerMessage};
+use super::parallel::Workers;
 use super::price_replicas::PriceReplicas;
 use super::prices::{PriceError, PriceList, verify_price_list};
 use super::queries::Queries;
@@ -37,7 +38,6 @@ use nexbridge_types::{
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -84,7 +84,7 @@ pub struct PoolStatus {
 pub struct Pool<S> {
     own_index: u8,
     signing_key: SigningKey,
-    thread_count: NonZeroUsize,
+    workers: Arc<Workers>,
     manifest: Arc<Manifest>,
     revisions: Revisions,
     store: S,
@@ -169,7 +169,7 @@ impl<S: Store> Pool<S> {
         Ok(Self {
             own_index,
             signing_key: secret.derive_signing_key(),
-            thread_count: NonZeroUsize::MIN,
+            workers: Arc::default(),
             replica: Replica::new(now, own_index, Membership::new(&manifest), seed, &mut store)?,
             delivery: Delivery::new(Schedule::new(&manifest.parameters)),
             revisions: Revisions::default(),
@@ -207,9 +207,9 @@ impl<S: Store> Pool<S> {
         })
     }
 
-    /// Lets a step verify and sign on this many threads, instead of only the caller's.
-    pub fn set_thread_count(&mut self, thread_count: NonZeroUsize) {
-        self.thread_count = thread_count;
+    /// Lets a step verify and sign on these threads, instead of the caller's.
+    pub fn set_workers(&mut self, workers: Workers) {
+        self.workers = Arc::new(workers);
     }
 
     /// Reports how long a step has recently taken, which extends the log's timeouts on a slow disk.
@@ -330,11 +330,21 @@ impl<S: Store> Pool<S> {
         if is_repeat_due {
             self.repeat_deadline = now + Duration::from_secs(1);
         }
-        self.apply_committed_entries(now)?;
+        let receipts = self.inbox.take_unverified_receipts();
+        let (workers, manifest) = (self.workers.clone(), self.manifest.clone());
+        let (verdicts, outcome) = workers.map_inputs_during(
+            &receipts,
+            |receipt| verify_receipt(&manifest, receipt),
+            || self.apply_committed_entries(now),
+        );
+        outcome?;
         self.apply_exclusions();
         self.sign_new_decisions()?;
-        self.inbox
-            .verify_receipts(now, &self.manifest, self.thread_count);
+        for (receipt, verified) in receipts.into_iter().zip(verdicts) {
+            if let Some(verified) = verified {
+                (self.inbox).push_verified_receipt(now, &manifest, receipt, verified);
+            }
+        }
         self.check_unknown_header()?;
         self.check_unknown_acknowledgements()?;
         self.advance_read_index(now);

@@ -27,7 +27,7 @@ impl<S: Store> Pool<S> {
             .filter(|index| *index != self.own_index || self.leader.is_some());
         if leader_index != self.forwarding.map(|(index, _)| index) {
             self.forwarding = leader_index.map(|index| (index, 0));
-            self.inbox.forget_forwarded();
+            self.inbox.requeue_forwarded(now);
             self.freshness.next_request_time = now;
         }
         let is_caught_up = self.is_caught_up();
