@@ -4,6 +4,7 @@
 mod acknowledgement;
 mod amount;
 mod certificate;
+mod clearing_times;
 mod codec;
 mod commitment;
 mod entry;
@@ -23,6 +24,7 @@ pub mod version_2;
 pub use acknowledgement::{AcknowledgedReceipt, Acknowledgement};
 pub use amount::{Amount, Price};
 pub use certificate::{Certified, GatewayKeys};
+pub use clearing_times::ClearingTimes;
 pub use codec::{decode, encode};
 pub use commitment::{BlindingSeed, Commitment, CommitmentSum, Opening};
 pub use entry::{Counterparty, Entry, EntryError, Record};

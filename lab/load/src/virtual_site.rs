@@ -4,7 +4,7 @@ use crate::report::Save;
 use nexbridge_node::read_wall_clock;
 use nexbridge_settlement::transport::{Event, Uplink, build_distance_announcement};
 use nexbridge_settlement::{
-    Acknowledgement, Amount, Commitment, FleetId, Header, Interval, LinkCommitment,
+    Acknowledgement, Amount, ClearingTimes, Commitment, FleetId, Header, Interval, LinkCommitment,
     MAX_RECEIPT_INTERVAL_COUNT, Opening, Receipt, SealedStatement,
 };
 use nexbridge_types::{
@@ -67,7 +67,7 @@ impl VirtualSite {
             secret,
             peers: neighbor_ids.filter(|id| !id.is_gateway()).collect(),
             uplink,
-            filing_window: Duration::from_millis(4_800)..Duration::from_millis(6_400),
+            filing_window: ClearingTimes::new(&manifest.parameters).get_filing_window(),
             acknowledgement: None,
             newest_interval: None,
             filing: None,
@@ -88,6 +88,7 @@ impl VirtualSite {
         if !self.is_pending && self.filing.is_none() {
             let delay = rand::rng().random_range(self.filing_window.clone());
             self.filing = Some((now + delay, true));
+            self.uplink.set_filing_end(now + self.filing_window.end);
         }
     }
 

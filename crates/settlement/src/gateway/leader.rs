@@ -7,7 +7,7 @@ use super::delivery::Delivery;
 use super::prices::{PriceList, verify_price_list};
 use super::store::Store;
 use super::tables::{CHAINS, Cursor, RECEIPTS};
-use crate::{Header, Interval, Price, Schedule, encode};
+use crate::{ClearingTimes, Header, Interval, Price, Schedule, encode};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use nexbridge_log::MAX_COMMAND_LENGTH;
@@ -16,9 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
-/// From a header to its deadline.
-const MATCH_TIMEOUT: Duration = Duration::from_secs(15);
-/// More than a gateway's work per receipt. It extends the timeout above 75,000 sites.
+/// More than a gateway's work per receipt. It extends the clearing's timeout above 100,000 sites.
 const MATCH_TIMEOUT_PER_SITE: Duration = Duration::from_micros(200);
 /// A restoration ends once no site has returned a newer receipt for this long.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -227,7 +225,8 @@ impl Leader {
         {
             return Ok(Some(Command::Test));
         }
-        let timeout = MATCH_TIMEOUT.max(MATCH_TIMEOUT_PER_SITE * parameters.site_count);
+        let timeout = (ClearingTimes::new(parameters).match_timeout)
+            .max(MATCH_TIMEOUT_PER_SITE * parameters.site_count);
         let expired = view
             .header_times
             .iter()

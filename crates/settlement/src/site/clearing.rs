@@ -5,7 +5,8 @@
 use super::masks::{build_mix_settings, to_amount, to_lanes};
 use super::wire::{ClearingMessage, ClearingStep};
 use crate::{
-    Amount, BlindingSeed, FleetId, Header, Interval, LinkCommitment, LinkRecord, RecordSecret,
+    Amount, BlindingSeed, ClearingTimes, FleetId, Header, Interval, LinkCommitment, LinkRecord,
+    RecordSecret,
 };
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use nexbridge_push_sum::mixing::{MixMessage, Mixer};
@@ -16,13 +17,7 @@ use rand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Few and slow exchanges keep the datagram rate near that of dispatch. See `journal/clearing-masks.md`.
 pub const EXCHANGE_COUNT: u8 = 13;
-const EXCHANGE_PERIOD: Duration = Duration::from_millis(320);
-/// The last exchange and the receipt each cost several exchanges. Each site delays them by a random time of at
-/// most these, so that the fleet's load stays level. See `journal/background-load.md`.
-const MAX_LAST_EXCHANGE_DELAY: Duration = EXCHANGE_PERIOD.saturating_mul(2);
-const MAX_RECEIPT_DELAY: Duration = EXCHANGE_PERIOD.saturating_mul(4);
 /// How long a site waits for a link's next message. It covers several retransmissions on a mobile link.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(4);
 /// From the last exchange, so that no peer can delay a receipt beyond the gateways' deadline.
@@ -56,8 +51,9 @@ pub(super) struct Clearing {
     links: Vec<Link>,
     /// The time of the next exchange, or after the last one, the timeout for signatures.
     deadline: Instant,
-    /// Set once no link is awaited.
-    end_at: Option<Instant>,
+    times: ClearingTimes,
+    /// The clearing does not end earlier, so that the fleet's receipts arrive at an even rate.
+    filing_time: Instant,
     outputs: VecDeque<ServiceOutput>,
 }
 
@@ -83,6 +79,7 @@ impl Clearing {
             })
             .collect();
         let settings = build_mix_settings(manifest, headers);
+        let times = ClearingTimes::new(&manifest.parameters);
         Self {
             fleet_id: manifest.parameters.fleet_id,
             site: manifest.member.id,
@@ -91,8 +88,9 @@ impl Clearing {
             links,
             // With random phases, mass waits half a period per hop instead of a whole one, and sites that
             // share a host do not send and sign at the same time.
-            deadline: now + rng.random_range(Duration::ZERO..EXCHANGE_PERIOD),
-            end_at: None,
+            deadline: now + rng.random_range(Duration::ZERO..times.exchange_period),
+            times,
+            filing_time: now + rng.random_range(times.get_filing_window()),
             outputs: VecDeque::new(),
         }
     }
@@ -138,10 +136,6 @@ impl Clearing {
         for index in 0..self.links.len() {
             self.sign_link(index, key);
         }
-        if self.end_at.is_none() && now >= self.get_deadline() {
-            let delay = rng.random_range(Duration::ZERO..MAX_RECEIPT_DELAY);
-            self.end_at = Some(self.deadline.min(now + delay));
-        }
         now >= self.get_deadline()
     }
 
@@ -153,15 +147,12 @@ impl Clearing {
         if self.is_mixing() {
             return self.deadline;
         }
-        if let Some(end_at) = self.end_at {
-            return end_at;
-        }
         let open_links = self.links.iter().enumerate().filter(|(index, link)| {
             !self.mixer.is_link_reset(*index)
                 && (link.record.is_none() || link.peer_signature.is_none())
         });
         let timeouts = open_links.map(|(_, link)| link.heard_at + MESSAGE_TIMEOUT);
-        timeouts.max().unwrap_or_default().min(self.deadline)
+        (timeouts.max().unwrap_or_default().min(self.deadline)).max(self.filing_time)
     }
 
     /// Omits each link without the peer's signature of the same record.
@@ -190,12 +181,12 @@ impl Clearing {
         let is_mixing = self.is_mixing();
         self.deadline = now
             + if is_mixing {
-                EXCHANGE_PERIOD
+                self.times.exchange_period
             } else {
                 SIGNATURE_TIMEOUT
             };
         if self.mixer.get_exchange_count() == EXCHANGE_COUNT - 1 {
-            self.deadline += rng.random_range(Duration::ZERO..MAX_LAST_EXCHANGE_DELAY);
+            self.deadline += rng.random_range(Duration::ZERO..self.times.max_last_exchange_delay);
         }
         for index in 0..self.links.len() {
             let step = match self.mixer.get_message(index) {

@@ -1,6 +1,6 @@
 //! The headers that a site has received and not yet settled.
 
-use crate::{Certified, Header, Interval, MAX_RECEIPT_INTERVAL_COUNT};
+use crate::{Certified, ClearingTimes, Header, Interval, MAX_RECEIPT_INTERVAL_COUNT};
 use nexbridge_types::Instant;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,10 +9,13 @@ use std::time::Duration;
 const MAX_HEADER_COUNT: usize = 2 * MAX_RECEIPT_INTERVAL_COUNT as usize;
 /// By then the neighbors are about to give up on a site that has not started to mix.
 const MAX_START_DELAY: Duration = Duration::from_millis(700);
+/// A site saves an interval within 30 s, and this leaves time for the header and the acknowledgement.
+const MAX_DEADLINE_DELAY: Duration = Duration::from_secs(26);
 
 #[derive(Default)]
 pub(super) struct HeaderBuffer {
-    headers: BTreeMap<Interval, Certified<Header>>,
+    /// Each with the time of its first arrival.
+    headers: BTreeMap<Interval, (Certified<Header>, Instant)>,
     /// The highest interval with a header, and when that arrived.
     newest: Option<(Interval, Instant)>,
     requested_interval: Option<Interval>,
@@ -34,7 +37,8 @@ impl HeaderBuffer {
         }
         self.requested_interval
             .take_if(|requested| *requested == interval);
-        self.headers.insert(interval, header);
+        let arrival_time = self.headers.get(&interval).map_or(now, |(_, time)| *time);
+        self.headers.insert(interval, (header, arrival_time));
         if self.headers.len() > MAX_HEADER_COUNT {
             self.headers.pop_last();
         }
@@ -48,7 +52,7 @@ impl HeaderBuffer {
         };
         let mut batch = Vec::new();
         for interval in (first_interval..=newest).take(MAX_RECEIPT_INTERVAL_COUNT as usize) {
-            let Some(header) = self.headers.get(&interval) else {
+            let Some((header, _)) = self.headers.get(&interval) else {
                 if self.requested_interval.replace(interval) == Some(interval) {
                     return HeaderBatch::Incomplete;
                 }
@@ -62,9 +66,12 @@ impl HeaderBuffer {
         HeaderBatch::Complete(batch)
     }
 
-    /// Whether the neighbors are starting the clearing of `interval`.
-    pub fn is_clearing_open(&self, now: Instant, interval: Interval) -> bool {
+    /// Whether the neighbors are starting the clearing of `interval`, and the site's earlier unsettled
+    /// intervals can wait for that clearing's deadline.
+    pub fn is_clearing_open(&self, now: Instant, interval: Interval, times: ClearingTimes) -> bool {
+        let deadline = now + times.match_timeout;
         (self.newest)
             .is_some_and(|(newest, time)| newest == interval && now - time <= MAX_START_DELAY)
+            && (self.headers.values()).all(|(_, time)| deadline - *time <= MAX_DEADLINE_DELAY)
     }
 }

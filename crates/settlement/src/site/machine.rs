@@ -13,7 +13,8 @@ use super::wire::ClearingMessage;
 use crate::store::{Gap, StoreRequest, StoreResponse, StoredState};
 use crate::transport::{Event, Uplink};
 use crate::{
-    AcknowledgedReceipt, Entry, Interval, Receipt, Schedule, Sequence, StatementKey, StatementRoot,
+    AcknowledgedReceipt, ClearingTimes, Entry, Interval, Receipt, Schedule, Sequence, StatementKey,
+    StatementRoot,
 };
 use ed25519_dalek::SigningKey;
 use nexbridge_meter::{ChargeMask, Limits, MAX_READING_GAP_MS};
@@ -647,7 +648,9 @@ impl SiteSettlement {
             && ((self.retirement).is_complete_at(end_time, account.get_refresh_period_ms())
                 || account.has_final_receipt() && self.retirement.is_idle());
         // A final receipt has no links, because the site may be removed before it learns which of them matched.
-        if !draft.is_final && self.headers.is_clearing_open(now, last_interval) {
+        let times = ClearingTimes::new(&self.manifest.parameters);
+        if !draft.is_final && self.headers.is_clearing_open(now, last_interval, times) {
+            (self.uplink).set_filing_end(now + times.get_filing_window().end);
             let headers = draft.list_headers();
             let clearing =
                 Clearing::new(now, &self.manifest, &headers, draft.balance, &mut self.rng);

@@ -28,6 +28,8 @@ pub(super) struct Transmission {
 pub(super) struct Call {
     pub request: Request,
     pub deadline: Instant,
+    /// No reply is expected earlier, so the first timeout does not start before.
+    pub earliest_reply_time: Instant,
     attempt_count: u32,
     /// The first attempt after which the period is longer.
     slow_attempt_index: u32,
@@ -42,6 +44,7 @@ impl Call {
         Self {
             request,
             deadline: now,
+            earliest_reply_time: now,
             attempt_count: 0,
             slow_attempt_index: FAST_ATTEMPT_COUNT,
             seed,
@@ -65,6 +68,11 @@ impl Call {
                 } else {
                     4
                 };
+        if attempt_index == 0 {
+            self.deadline = self
+                .deadline
+                .max(self.earliest_reply_time + MIN_RETRY_PERIOD);
+        }
         let route_index = attempt_index.saturating_sub(1);
         let route = Route {
             seed: self.seed.wrapping_add(route_index / 2),

@@ -74,6 +74,8 @@ pub struct Uplink {
     calls: BTreeMap<CallKind, Call>,
     /// Whether the last reply since `newest_header` has come along the epochs' tree.
     prefers_tree: bool,
+    /// See [`Self::set_filing_end`].
+    filing_end: Instant,
     newest_header: Option<Certified<Header>>,
     /// The neighbors that have `newest_header` in their current session.
     informed_peers: BTreeSet<NodeId>,
@@ -107,6 +109,7 @@ impl Uplink {
             relay: Relay::default(),
             calls: BTreeMap::new(),
             prefers_tree: false,
+            filing_end: Instant::default(),
             newest_header: None,
             informed_peers: BTreeSet::new(),
             history: None,
@@ -133,9 +136,18 @@ impl Uplink {
         self.start_call(now, CallKind::Headers, Request::Headers { first_interval });
     }
 
+    /// Takes the time until which the neighbors may file. A receipt with links is not acknowledged before theirs.
+    pub fn set_filing_end(&mut self, time: Instant) {
+        self.filing_end = time;
+    }
+
     /// Ends with the site's newest acknowledged receipt, which has this sequence or a later one.
     pub fn submit_receipt(&mut self, now: Instant, receipt: Signed<Receipt>) {
+        let has_links = !receipt.value.links.is_empty();
         self.start_call(now, CallKind::Submit, Request::Submit(receipt));
+        if has_links && let Some(call) = self.calls.get_mut(&CallKind::Submit) {
+            call.earliest_reply_time = self.filing_end;
+        }
     }
 
     /// Asks for the newest receipt, and may end with [`Event::NoReceipt`].

@@ -1,13 +1,13 @@
 //! Applies the committed commands, and signs and publishes their decisions.
 
 use super::Pool;
-use crate::Schedule;
 use crate::gateway::book::Decision;
 use crate::gateway::certificates::{Certifier, Subject, sign_decision, store_signature};
 use crate::gateway::command::{Command, Item};
 use crate::gateway::store::Store;
 use crate::gateway::tables::StoredSignature;
 use crate::transport::message::Message;
+use crate::{ClearingTimes, Schedule};
 use nexbridge_log::State;
 use nexbridge_types::{FleetTime, Instant};
 use std::io;
@@ -17,8 +17,8 @@ use std::time::Duration;
 const MAX_STEP_ITEM_COUNT: usize = 1_000;
 /// A gateway that replays entries further behind than this signs them only on request.
 const MAX_SIGNING_LAG: u64 = 1_000;
-/// The remaining 5 s until the deadline let the sites repeat the receipts that a restart has lost.
-const MAX_EARLIER_HEADER_AGE: Duration = Duration::from_secs(10);
+/// The least time from a restart to a deadline. It lets the sites repeat the receipts that the restart has lost.
+const MIN_REPETITION_TIME: Duration = Duration::from_secs(5);
 
 impl<S: Store> Pool<S> {
     pub(super) fn can_apply_entry(&self) -> bool {
@@ -106,12 +106,14 @@ impl<S: Store> Pool<S> {
             return;
         };
         let schedule = Schedule::new(&self.manifest.parameters);
+        let max_age =
+            ClearingTimes::new(&self.manifest.parameters).match_timeout - MIN_REPETITION_TIME;
         for interval in
             intervals.filter(|interval| *interval >= self.book.progress.first_open_interval)
         {
             let age =
                 Duration::from_millis(time.0.saturating_sub(schedule.get_end_time(interval).0));
-            let header_time = (now - age.min(MAX_EARLIER_HEADER_AGE)).min(started_at);
+            let header_time = (now - age.min(max_age)).min(started_at);
             self.header_times.insert(interval, header_time);
         }
     }
