@@ -39,7 +39,7 @@ pub fn is_replaceable_event(event: &ServiceEvent) -> bool {
             ClearingMessage::from_payload(payload).is_some()
                 || matches!(
                     decode_tagged(TRANSPORT_TAG, payload),
-                    Some(Message::Request { .. } | Message::Reply { .. })
+                    Some(Message::Request { .. } | Message::Reply { .. } | Message::PathFailed(_))
                 )
         }
         ServiceEvent::LinkUp { .. }

@@ -1,15 +1,20 @@
 //! One of a site's own requests, which it repeats until a valid reply arrives.
 
 use super::message::{Request, RequestId, Route};
-use nexbridge_types::Instant;
+use nexbridge_types::{Instant, NodeId};
+use rand::Rng;
 use std::collections::VecDeque;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 /// A request is repeated at this period at first, and at four times that later.
 const MIN_RETRY_PERIOD: Duration = Duration::from_secs(2);
 const FAST_ATTEMPT_COUNT: u32 = 10;
 /// The period is longer in a fleet that would otherwise exceed this many repetitions a second.
-const MAX_FLEET_RETRY_RATE: u32 = 10_000;
+const MAX_FLEET_RETRY_RATE: u32 = 20_000;
+/// After its path has failed, a request waits this long for the distances to settle. The range spreads the
+/// repetitions of all the sites behind a lost gateway.
+const REROUTE_DELAY: Range<Duration> = Duration::from_millis(500)..MIN_RETRY_PERIOD;
 const MAX_DETOUR_HOP_COUNT: u32 = 4;
 /// Replies to this many of the latest transmissions are recognized.
 const MAX_ID_COUNT: usize = 16;
@@ -21,6 +26,7 @@ pub(crate) fn compute_retry_period(site_count: u32) -> Duration {
 #[derive(Clone, Copy)]
 pub(super) struct Transmission {
     pub id: RequestId,
+    pub first_hop: NodeId,
     pub route: Route,
     pub is_poll: bool,
 }
@@ -102,6 +108,21 @@ impl Call {
         if self.attempt_count > self.slow_attempt_index {
             self.slow_attempt_index = self.attempt_count.saturating_add(FAST_ATTEMPT_COUNT);
             self.deadline = Instant::default();
+        }
+    }
+
+    /// Repeats the request soon if its newest transmission is among `ids`, and went to `first_hop`.
+    pub fn handle_path_failure(
+        &mut self,
+        now: Instant,
+        first_hop: NodeId,
+        ids: &RangeInclusive<RequestId>,
+        rng: &mut impl Rng,
+    ) {
+        let is_affected = (self.transmissions.front())
+            .is_some_and(|newest| newest.first_hop == first_hop && ids.contains(&newest.id));
+        if is_affected && self.attempt_count <= self.slow_attempt_index {
+            self.deadline = self.deadline.min(now + rng.random_range(REROUTE_DELAY));
         }
     }
 

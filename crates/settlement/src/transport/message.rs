@@ -71,6 +71,8 @@ pub(crate) enum Message {
         #[serde(with = "serde_bytes")]
         packet: Vec<u8>,
     },
+    /// The request with this id, or its reply, may not arrive. It goes back like a reply.
+    PathFailed(RequestId),
 }
 
 /// Equal routes take the same path while the distances do not change.

@@ -7,7 +7,7 @@ use super::message::{
     MAX_BODY_LENGTH, MAX_HEADER_BATCH_COUNT, Message, Reply, Request, RequestId, Route,
     TRANSPORT_TAG, decode_tagged, encode_tagged,
 };
-use super::relay::Relay;
+use super::relay::{Rejection, Relay};
 use super::routes::Routes;
 use crate::gateway::is_genuine_exclusion_replica;
 use crate::{
@@ -19,7 +19,7 @@ use nexbridge_types::{Instant, NodeId, NodeManifest, ServiceEvent, ServiceOutput
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 /// A batch of the history that takes less than this doubles the next one, and a slower one halves it.
@@ -28,6 +28,7 @@ const MAX_HISTORY_BATCH_COUNT: u8 = 64;
 
 /// Exceeds the length of the tags and numbers in a `Request::Report` or `Request::Replica`.
 const REPORT_OVERHEAD: usize = 48;
+const ALL_REQUEST_IDS: RangeInclusive<RequestId> = 0..=RequestId::MAX;
 
 /// Every certificate and hash in an event has been verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -356,10 +357,14 @@ impl Uplink {
                 self.routes.handle_link_change(peer, true, is_new_session);
                 if is_new_session {
                     self.informed_peers.remove(&peer);
+                    self.handle_path_failure(now, peer, ALL_REQUEST_IDS);
                 }
                 self.flood_newest_header();
             }
-            &ServiceEvent::LinkDown { peer } => self.routes.handle_link_change(peer, false, false),
+            &ServiceEvent::LinkDown { peer } => {
+                self.routes.handle_link_change(peer, false, false);
+                self.handle_path_failure(now, peer, ALL_REQUEST_IDS);
+            }
             ServiceEvent::Round(report) => {
                 let has_gateway = report.initiator.is_some_and(NodeId::is_gateway);
                 self.routes.tree_parent = report.parent.filter(|_| has_gateway);
@@ -394,7 +399,14 @@ impl Uplink {
 
     fn handle_message(&mut self, now: Instant, peer: NodeId, message: Message) {
         match message {
-            Message::Distance(distance) => self.routes.handle_distance(peer, distance),
+            Message::Distance(distance) => {
+                self.routes.handle_distance(peer, distance);
+                // Its pool has failed, or cannot commit.
+                if peer.is_gateway() && distance > 0 {
+                    self.handle_path_failure(now, peer, ALL_REQUEST_IDS);
+                }
+            }
+            Message::PathFailed(id) => self.handle_path_failure(now, peer, id..=id),
             Message::Header(header) => self.handle_flooded_header(Some(peer), &header),
             Message::Replica(_) | Message::ReplicaRequest(_) | Message::EvidenceRequest
                 if !peer.is_gateway() => {}
@@ -440,14 +452,7 @@ impl Uplink {
             }
             Message::Request { body, .. } | Message::Reply { body, .. }
                 if body.len() > MAX_BODY_LENGTH => {}
-            Message::Request { id, route, body } => {
-                if let Some((next_hop, route)) = self.routes.select_next_hop(route, Some(peer))
-                    && self.relay.insert_request(now, id, peer, body.len())
-                {
-                    self.outputs
-                        .push_back(Message::Request { id, route, body }.build_output(next_hop));
-                }
-            }
+            Message::Request { id, route, body } => self.relay_request(now, peer, id, route, body),
             // A detour may lead a site's own request through it again.
             Message::Reply { id, body } => match self.relay.take_source(id) {
                 Some(source) => self
@@ -455,6 +460,41 @@ impl Uplink {
                     .push_back(Message::Reply { id, body }.build_output(source)),
                 None => self.handle_reply(now, id, &body),
             },
+        }
+    }
+
+    fn relay_request(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        id: RequestId,
+        route: Route,
+        body: Vec<u8>,
+    ) {
+        let Some((next_hop, route)) = self.routes.select_next_hop(route, Some(peer)) else {
+            return (self.outputs).push_back(Message::PathFailed(id).build_output(peer));
+        };
+        let output = match (self.relay).insert_request(now, id, [peer, next_hop], body.len()) {
+            Ok(()) => Message::Request { id, route, body }.build_output(next_hop),
+            Err(Rejection::Loop) => Message::PathFailed(id).build_output(peer),
+            // An early repetition would add to the load.
+            Err(Rejection::Overload) => return,
+        };
+        self.outputs.push_back(output);
+    }
+
+    /// Makes the origins of the requests `ids` that went to `next_hop` repeat them without their timeouts.
+    fn handle_path_failure(
+        &mut self,
+        now: Instant,
+        next_hop: NodeId,
+        ids: RangeInclusive<RequestId>,
+    ) {
+        for call in self.calls.values_mut() {
+            call.handle_path_failure(now, next_hop, &ids, &mut self.rng);
+        }
+        for (id, source) in self.relay.take_failed_requests(next_hop, ids) {
+            (self.outputs).push_back(Message::PathFailed(id).build_output(source));
         }
     }
 
@@ -656,6 +696,7 @@ impl Uplink {
             let id = self.rng.random();
             call.record_transmission(Transmission {
                 id,
+                first_hop: peer,
                 route,
                 is_poll: matches!(request, Request::Poll { .. }),
             });

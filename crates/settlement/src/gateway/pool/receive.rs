@@ -117,6 +117,7 @@ impl<S: Store> Pool<S> {
                 (self.attendance).insert_witness(&self.book.exclusions, peer, site, sequence)
             }
             Message::Distance(_)
+            | Message::PathFailed(_)
             | Message::Beacon(_)
             | Message::Tunnel { .. }
             | Message::WitnessRequest(_)
