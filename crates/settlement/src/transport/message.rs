@@ -133,6 +133,21 @@ pub(crate) enum Request {
     },
 }
 
+impl Request {
+    /// Returns the `first_interval` if `body` is an encoded `Headers`. It decodes no receipt.
+    pub fn decode_first_header_interval(body: &[u8]) -> Option<Interval> {
+        /// The variant's index and a varint.
+        const MAX_LENGTH: usize = 6;
+        if body.len() > MAX_LENGTH {
+            return None;
+        }
+        match decode(body)? {
+            Self::Headers { first_interval } => Some(first_interval),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Reply {
     /// The newest header, then consecutive ones from the requested interval.

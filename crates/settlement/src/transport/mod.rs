@@ -6,6 +6,7 @@
 //! | `routes` | Each neighbor's distance to a gateway |
 //! | `gateway_routes` | The way to each gateway that lacks direct links to the others |
 //! | `relay` | The way back for the requests that a site has forwarded |
+//! | `header_cache` | The headers with which a relay answers requests itself |
 //! | `call` | When and on which route a site repeats its own request |
 //! | `log_replicas` | What a site stores for its gateways |
 //! | `uplink` | [`Uplink`], the site's end |
@@ -14,6 +15,7 @@
 
 pub(crate) mod call;
 pub(crate) mod gateway_routes;
+mod header_cache;
 pub(crate) mod log_replicas;
 pub(crate) mod message;
 mod relay;

@@ -2,6 +2,7 @@
 
 use super::call::{Call, Transmission};
 use super::gateway_routes::GatewayRoutes;
+use super::header_cache::HeaderCache;
 use super::log_replicas::{LogReplica, LogReplicaKey, LogReplicas};
 use super::message::{
     MAX_BODY_LENGTH, MAX_HEADER_BATCH_COUNT, Message, Reply, Request, RequestId, Route,
@@ -72,6 +73,7 @@ pub struct Uplink {
     routes: Routes,
     gateway_routes: GatewayRoutes,
     relay: Relay,
+    header_cache: HeaderCache,
     calls: BTreeMap<CallKind, Call>,
     /// Whether the last reply since `newest_header` has come along the epochs' tree.
     prefers_tree: bool,
@@ -108,6 +110,7 @@ impl Uplink {
             routes: Routes::new(manifest),
             gateway_routes: GatewayRoutes::default(),
             relay: Relay::default(),
+            header_cache: HeaderCache::default(),
             calls: BTreeMap::new(),
             prefers_tree: false,
             filing_end: Instant::default(),
@@ -379,6 +382,11 @@ impl Uplink {
                 self.routes.apply_manifest(manifest);
                 self.site_count = parameters.site_count;
                 self.revision = parameters.revision;
+                if GatewayKeys::new(parameters) != self.gateway_keys
+                    || parameters.log_generation != self.log_generation
+                {
+                    self.header_cache = HeaderCache::default();
+                }
                 // A header with the new keys' signatures may have arrived before them.
                 if std::mem::replace(&mut self.gateway_keys, GatewayKeys::new(parameters))
                     != self.gateway_keys
@@ -454,12 +462,15 @@ impl Uplink {
                 if body.len() > MAX_BODY_LENGTH => {}
             Message::Request { id, route, body } => self.relay_request(now, peer, id, route, body),
             // A detour may lead a site's own request through it again.
-            Message::Reply { id, body } => match self.relay.take_source(id) {
-                Some(source) => self
-                    .outputs
-                    .push_back(Message::Reply { id, body }.build_output(source)),
-                None => self.handle_reply(now, id, &body),
-            },
+            Message::Reply { id, body } => {
+                self.finish_header_fetch(id, &body);
+                match self.relay.take_source(id) {
+                    Some(source) => self
+                        .outputs
+                        .push_back(Message::Reply { id, body }.build_output(source)),
+                    None => self.handle_reply(now, id, &body),
+                }
+            }
         }
     }
 
@@ -471,6 +482,15 @@ impl Uplink {
         route: Route,
         body: Vec<u8>,
     ) {
+        let first_interval = Request::decode_first_header_interval(&body);
+        // A detour is a repetition that must get past whatever has failed to answer.
+        if let Some(first_interval) = first_interval
+            && (self.answer_from_cache(first_interval, peer, id)
+                || route.detour_hop_count == 0
+                    && self.header_cache.join_fetch(now, first_interval, peer, id))
+        {
+            return;
+        }
         let Some((next_hop, route)) = self.routes.select_next_hop(route, Some(peer)) else {
             return (self.outputs).push_back(Message::PathFailed(id).build_output(peer));
         };
@@ -481,6 +501,35 @@ impl Uplink {
             Err(Rejection::Overload) => return,
         };
         self.outputs.push_back(output);
+        if let Some(first_interval) = first_interval {
+            self.header_cache.start_fetch(now, first_interval, id);
+        }
+    }
+
+    /// Returns whether the cache has the header of `first_interval`.
+    fn answer_from_cache(&mut self, first_interval: Interval, peer: NodeId, id: RequestId) -> bool {
+        let batch = self.header_cache.list_headers(first_interval);
+        let Some(newest) = self.newest_header.clone().filter(|_| !batch.is_empty()) else {
+            return false;
+        };
+        let body = encode(&Reply::Headers([vec![newest], batch].concat()));
+        (self.outputs).push_back(Message::Reply { id, body }.build_output(peer));
+        true
+    }
+
+    /// If `body` answers a request for headers, caches them, and answers the equal requests.
+    fn finish_header_fetch(&mut self, id: RequestId, body: &[u8]) {
+        let Some((first_interval, waiters)) = self.header_cache.finish_fetch(id) else {
+            return;
+        };
+        if let Some(Reply::Headers(headers)) = decode(body) {
+            self.accept_headers(first_interval, &headers);
+        }
+        for (peer, id) in waiters {
+            if !self.answer_from_cache(first_interval, peer, id) {
+                (self.outputs).push_back(Message::PathFailed(id).build_output(peer));
+            }
+        }
     }
 
     /// Makes the origins of the requests `ids` that went to `next_hop` repeat them without their timeouts.
@@ -522,7 +571,8 @@ impl Uplink {
     }
 
     fn is_valid_header(&self, header: &Certified<Header>) -> bool {
-        header.value.fleet_id == self.fleet_id && header.is_certified_by(&self.gateway_keys)
+        self.header_cache.contains(header)
+            || header.value.fleet_id == self.fleet_id && header.is_certified_by(&self.gateway_keys)
     }
 
     fn handle_flooded_header(&mut self, source: Option<NodeId>, header: &Certified<Header>) {
@@ -532,6 +582,7 @@ impl Uplink {
             return;
         }
         self.newest_header = Some(header.clone());
+        self.header_cache.insert_header(header);
         self.routes.reset_increase_delay();
         self.prefers_tree = false;
         self.calls.values_mut().for_each(Call::resume_fast_attempts);
@@ -573,7 +624,7 @@ impl Uplink {
             }
             (request @ Request::Submit(_), Reply::Missing) if transmission.is_poll => {
                 // The receipt follows on the path that has just worked.
-                self.transmit(kind, &request, transmission.route);
+                self.transmit(now, kind, &request, transmission.route);
                 false
             }
             (Request::History { gaps, .. }, Reply::History(receipts)) => {
@@ -625,24 +676,34 @@ impl Uplink {
         }
     }
 
+    /// Takes the content of a `Reply::Headers`, and returns its valid batch.
+    fn accept_headers<'a>(
+        &mut self,
+        first_interval: Interval,
+        headers: &'a [Certified<Header>],
+    ) -> &'a [Certified<Header>] {
+        let Some((newest, batch)) = headers.split_first() else {
+            return &[];
+        };
+        self.handle_flooded_header(None, newest);
+        let valid_count = (batch.iter().zip(first_interval..=Interval::MAX))
+            .take(MAX_HEADER_BATCH_COUNT)
+            .take_while(|(header, interval)| {
+                header.value.interval == *interval && self.is_valid_header(header)
+            })
+            .count();
+        let batch = &batch[..valid_count];
+        batch
+            .iter()
+            .for_each(|header| self.header_cache.insert_header(header));
+        batch
+    }
+
     /// Returns whether the request is answered.
     fn handle_headers(&mut self, first_interval: Interval, headers: &[Certified<Header>]) -> bool {
-        let mut header_count = 0;
-        if let Some((newest, batch)) = headers.split_first() {
-            self.handle_flooded_header(None, newest);
-            for (header, interval) in batch
-                .iter()
-                .zip(first_interval..=Interval::MAX)
-                .take(MAX_HEADER_BATCH_COUNT)
-            {
-                if header.value.interval != interval || !self.is_valid_header(header) {
-                    break;
-                }
-                self.events.push_back(Event::Header(header.clone()));
-                header_count += 1;
-            }
-        }
-        header_count > 0 || Some(first_interval) > self.get_newest_interval()
+        let batch = self.accept_headers(first_interval, headers);
+        self.events.extend(batch.iter().cloned().map(Event::Header));
+        !batch.is_empty() || Some(first_interval) > self.get_newest_interval()
     }
 
     fn has_valid_headers(&self, receipt: &AcknowledgedReceipt) -> bool {
@@ -688,12 +749,15 @@ impl Uplink {
         is_answered
     }
 
-    fn transmit(&mut self, kind: CallKind, request: &Request, route: Route) {
+    fn transmit(&mut self, now: Instant, kind: CallKind, request: &Request, route: Route) {
         if let (Some((peer, next_route)), Some(call)) = (
             self.routes.select_next_hop(route, None),
             self.calls.get_mut(&kind),
         ) {
             let id = self.rng.random();
+            if let Request::Headers { first_interval } = *request {
+                self.header_cache.start_fetch(now, first_interval, id);
+            }
             call.record_transmission(Transmission {
                 id,
                 first_hop: peer,
@@ -721,7 +785,7 @@ impl Uplink {
             && self.routes.has_route()
         {
             let (request, route) = call.start_attempt(now, self.site_count);
-            self.transmit(kind, &request, route);
+            self.transmit(now, kind, &request, route);
         }
         self.routes
             .poll_output(now)
