@@ -142,6 +142,35 @@ fn groups_that_only_gateways_join_settle_through_the_pool() {
 }
 
 #[test]
+fn long_interval_is_saved_within_20_s_and_within_30_s_despite_crashes() {
+    let mut scenario = build_scenario(60, 215.0);
+    scenario.settings.settlement_interval_s = 60;
+    let outcome = Simulation::new(&scenario, SimulationOptions::default())
+        .unwrap()
+        .finish();
+    let figures = check_promises(&scenario, &outcome.traces).figures;
+    assert!(figures.clearings.unwrap().matched_percent >= 99.0);
+    let save_time_s = figures.save_time_s.unwrap().max;
+    assert!((13.0..16.0).contains(&save_time_s), "{save_time_s}");
+
+    // Sites die between their signatures and their receipts, and each gateway dies once while receipts arrive.
+    for (index, end_s) in (0..).zip([60.0, 120.0, 180.0]) {
+        let sites = 5 * index..5 * index + 5;
+        (scenario.faults).push(build_fault(
+            end_s + 9.0,
+            FaultAction::Kill,
+            sites,
+            Some(40.0),
+        ));
+        scenario.faults.push(Fault {
+            nodes: vec![NodeId::from_gateway_index(index as u8)],
+            ..build_fault(end_s + 12.0, FaultAction::Kill, 0..0, Some(30.0))
+        });
+    }
+    simulate_ledgers(&scenario);
+}
+
+#[test]
 fn quick_seeds_keep_every_guarantee() {
     let summary = run_campaign(Campaign::Settlement, 0..=19, |seed, failures| {
         println!("seed {seed}: {failures:#?}");

@@ -75,3 +75,30 @@ impl HeaderBuffer {
             && (self.headers.values()).all(|(_, time)| deadline - *time <= MAX_DEADLINE_DELAY)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_types::FleetParameters;
+
+    #[test]
+    fn site_with_an_overdue_interval_skips_the_clearing() {
+        let times = ClearingTimes::new(&FleetParameters {
+            settlement_interval_s: 300,
+            ..FleetParameters::default()
+        });
+        for (age_s, is_expected) in [(1, true), (14, false)] {
+            let mut buffer = HeaderBuffer::default();
+            let now = Instant(0) + Duration::from_secs(age_s);
+            for (interval, time) in [(0, Instant(0)), (1, now)] {
+                let value = Header {
+                    interval,
+                    ..Header::default()
+                };
+                let signatures = Vec::new();
+                buffer.insert_header(time, Certified { value, signatures });
+            }
+            assert_eq!(buffer.is_clearing_open(now, 1, times), is_expected);
+        }
+    }
+}

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 /// A request is repeated at this period at first, and at four times that later.
 const MIN_RETRY_PERIOD: Duration = Duration::from_secs(2);
-const FAST_ATTEMPT_COUNT: u32 = 10;
+const FAST_PERIOD_COUNT: u32 = 10;
 /// The period is longer in a fleet that would otherwise exceed this many repetitions a second.
 const MAX_FLEET_RETRY_RATE: u32 = 20_000;
 /// After its path has failed, a request waits this long for the distances to settle. The range spreads the
@@ -37,8 +37,11 @@ pub(super) struct Call {
     /// No reply is expected earlier, so the first timeout does not start before.
     pub earliest_reply_time: Instant,
     attempt_count: u32,
-    /// The first attempt after which the period is longer.
-    slow_attempt_index: u32,
+    last_attempt_time: Option<Instant>,
+    /// The time in which attempts have been frequent. A wait for a route does not count.
+    fast_duration: Duration,
+    /// Whether `deadline` is that of the longer period.
+    is_slow: bool,
     seed: u32,
     starts_on_tree: bool,
     /// Each transmission that may still be answered.
@@ -52,7 +55,9 @@ impl Call {
             deadline: now,
             earliest_reply_time: now,
             attempt_count: 0,
-            slow_attempt_index: FAST_ATTEMPT_COUNT,
+            last_attempt_time: None,
+            fast_duration: Duration::ZERO,
+            is_slow: false,
             seed,
             starts_on_tree,
             transmissions: VecDeque::new(),
@@ -67,13 +72,11 @@ impl Call {
         let attempt_index = self.attempt_count;
         self.attempt_count = attempt_index.saturating_add(1);
         let period = compute_retry_period(site_count);
-        self.deadline = now
-            + period
-                * if attempt_index < self.slow_attempt_index {
-                    1
-                } else {
-                    4
-                };
+        if let Some(time) = self.last_attempt_time.replace(now) {
+            self.fast_duration += period.min(now - time);
+        }
+        self.is_slow = self.fast_duration >= period * FAST_PERIOD_COUNT;
+        self.deadline = now + period * if self.is_slow { 4 } else { 1 };
         if attempt_index == 0 {
             self.deadline = self
                 .deadline
@@ -105,8 +108,8 @@ impl Call {
 
     /// Ends the slow repetitions, because a gateway is known to make progress.
     pub fn resume_fast_attempts(&mut self) {
-        if self.attempt_count > self.slow_attempt_index {
-            self.slow_attempt_index = self.attempt_count.saturating_add(FAST_ATTEMPT_COUNT);
+        if std::mem::take(&mut self.is_slow) {
+            (self.last_attempt_time, self.fast_duration) = (None, Duration::ZERO);
             self.deadline = Instant::default();
         }
     }
@@ -121,7 +124,7 @@ impl Call {
     ) {
         let is_affected = (self.transmissions.front())
             .is_some_and(|newest| newest.first_hop == first_hop && ids.contains(&newest.id));
-        if is_affected && self.attempt_count <= self.slow_attempt_index {
+        if is_affected && !self.is_slow {
             self.deadline = self.deadline.min(now + rng.random_range(REROUTE_DELAY));
         }
     }

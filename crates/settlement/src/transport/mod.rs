@@ -20,6 +20,8 @@ pub(crate) mod log_replicas;
 pub(crate) mod message;
 mod relay;
 pub(crate) mod routes;
+#[cfg(test)]
+mod tests;
 mod uplink;
 
 pub use log_replicas::{LogReplica, LogReplicaKey};
