@@ -207,7 +207,7 @@ impl Stream {
     /// Queues every segment again whose acknowledgement is overdue. The link's `reply_timeout` may
     /// lack the delay of the stream's own queue.
     pub fn repeat_overdue_segments(&mut self, now: Instant, reply_timeout: Duration) {
-        let own_timeout = self.window.get_round_trip().unwrap_or_default() + RETRANSMISSION_MARGIN;
+        let own_timeout = self.window.get_max_round_trip() + RETRANSMISSION_MARGIN;
         let timeout = reply_timeout.max(own_timeout);
         let mut lost_count = 0;
         for segment in self.outgoing.range_mut(..self.unsent_index) {

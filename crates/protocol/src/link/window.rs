@@ -52,6 +52,12 @@ impl Window {
         (self.sample_count > 0).then(|| Duration::from_micros(round_trip_us.into()))
     }
 
+    /// Returns the longest of the recent round trips, or zero.
+    pub fn get_max_round_trip(&self) -> Duration {
+        let samples_us = self.recent_us.into_iter().take(self.sample_count);
+        Duration::from_micros(samples_us.max().unwrap_or(0).into())
+    }
+
     pub fn record_round_trip(&mut self, now: Instant, round_trip: Duration) {
         let round_trip_us = u32::try_from(round_trip.as_micros()).unwrap_or(u32::MAX);
         if now >= self.period_end {
