@@ -167,7 +167,7 @@ impl Host {
         if let Some(deadline) = services.advance_disk(local_now, &mut self.disk.directory) {
             self.wake_at = (self.wake_at).min(process.clock.compute_wake_time(now, deadline));
         }
-        if let Role::Gateway(gateway, pool) = &mut process.role {
+        if let Role::Gateway(gateway, settlement) = &mut process.role {
             let (node, clocks) = (&process.event_loop.node, self.clock.read(now, time_base));
             gateway
                 .view
@@ -176,6 +176,7 @@ impl Host {
                 .view
                 .synchronize_node(local_now, node, clocks.wall_time);
             let manifest = services.manifests.get_manifest().expect("it is a gateway");
+            let pool = &mut settlement.pool;
             pool.set_published_revision(services.manifests.get_log_revision());
             if gateway.replace_manifest(&manifest) {
                 (pool.set_manifest(local_now, manifest)).expect("a store in memory cannot fail");
