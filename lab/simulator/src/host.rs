@@ -25,8 +25,8 @@ use nexbridge_settlement::gateway::PriceList;
 use nexbridge_types::{
     Instant, Manifest, NodeId, NodeManifest, SecretKey, Service, Setpoint, Signed,
 };
-use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,6 +67,8 @@ pub struct Host {
     pub opening: Option<OpeningRow>,
     next_sequence: u32,
     rng: SmallRng,
+    /// For the bulk datagrams, so that the log's traffic redraws no other loss or delay.
+    bulk_rng: SmallRng,
     manifest: NodeManifest,
     /// The whole of it, if the processes run the command services.
     installed_manifest: Option<Arc<Manifest>>,
@@ -99,6 +101,7 @@ impl Host {
             disk: Disk::default(),
             opening: None,
             next_sequence: 0,
+            bulk_rng: SmallRng::seed_from_u64(!rng.clone().random::<u64>()),
             rng,
             manifest,
             installed_manifest: None,
@@ -440,6 +443,7 @@ impl Host {
             }
         };
         if let Role::Gateway(_, settlement) = &mut process.role {
+            socket.rng = &mut self.bulk_rng;
             while let Some((transmit, datagram)) = settlement.poll_datagram() {
                 socket.send_datagram(local_now, transmit, &datagram);
             }

@@ -15,7 +15,7 @@ use nexbridge_protocol::Node;
 use nexbridge_settlement::gateway::{LinkedPool, PeerLinks, Pool};
 use nexbridge_types::{Instant, NodeManifest, SecretKey};
 use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand_chacha::{ChaCha8Rng, ChaCha20Rng};
 use std::time::Duration;
 
 /// Each process draws the duration of its ledger commits from this range.
@@ -86,17 +86,18 @@ impl Process {
                     Vec::new(),
                 );
                 let (gateway, handler) = Gateway::new(view, fleet.clone());
+                let seed = rng.random();
                 let pool = Pool::new(
                     local_now,
                     fleet.clone(),
                     manifest.member.id,
                     secret,
-                    rng.random(),
+                    seed,
                     directory.pool.clone(),
                 )
                 .expect("a store in memory cannot fail");
                 let peer_links =
-                    PeerLinks::new(local_now, manifest, secret, ChaCha8Rng::from_rng(rng));
+                    PeerLinks::new(local_now, manifest, secret, ChaCha20Rng::from_seed(seed));
                 let settlement = LinkedPool::new(pool, peer_links);
                 (
                     Role::Gateway(Box::new(gateway), Box::new(settlement)),
