@@ -10,7 +10,10 @@ use crate::wire::frame::{Frame, MESSAGE_OVERHEAD};
 use crate::wire::stream::SEGMENT_OVERHEAD;
 use crate::wire::{DatagramError, MAX_DATAGRAM_LENGTH};
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
-use nexbridge_types::{Channel, Instant, Member, NodeId, NodeManifest, SecretKey, ServiceEvent};
+use nexbridge_types::{
+    Channel, Instant, Level, Member, NodeId, NodeManifest, SUPPORTED_LEVELS, SecretKey,
+    ServiceEvent,
+};
 use rand::Rng;
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -59,6 +62,8 @@ pub struct BulkLink {
     /// The destination of the newest datagram.
     address: SocketAddr,
     is_relayed: bool,
+    /// The link counts as down unless both ends support it.
+    level: Level,
     is_up: bool,
     /// Whether the next `LinkUp` is the first of a session.
     is_new_session: bool,
@@ -104,6 +109,7 @@ impl BulkLink {
             outbox: VecDeque::new(),
             address: peer.address.unwrap_or(UNKNOWN_ADDRESS),
             is_relayed: false,
+            level: manifest.parameters.protocol_level,
             is_up: false,
             is_new_session: true,
             probe_at: now,
@@ -113,12 +119,20 @@ impl BulkLink {
         }
     }
 
-    /// Takes the peer's entry of a new manifest. The session continues unless its keys have changed.
-    pub fn set_peer(&mut self, now: Instant, peer: &Member, rng: &mut impl Rng) {
+    /// Takes the peer's entry and the level of a new manifest. The session continues unless its keys have changed.
+    pub fn apply_manifest(
+        &mut self,
+        now: Instant,
+        peer: &Member,
+        level: Level,
+        rng: &mut impl Rng,
+    ) {
+        self.level = level;
         let previous = std::mem::replace(&mut self.link.peer, assign_address(peer));
         if previous.keys != peer.keys {
             self.replace_link(now, rng);
         }
+        self.update_link_state(now);
     }
 
     /// Tells whether other nodes carry the datagrams from now on. The session continues.
@@ -126,10 +140,6 @@ impl BulkLink {
         if std::mem::replace(&mut self.is_relayed, is_relayed) != is_relayed {
             self.reset_window();
         }
-    }
-
-    pub fn is_up(&self) -> bool {
-        self.is_up
     }
 
     /// See [`nexbridge_types::ServiceOutput::Send`].
@@ -328,7 +338,9 @@ impl BulkLink {
         if self.link.take_peer_restart() {
             self.start_session();
         }
-        let (peer, is_up) = (self.link.peer.id, self.link.liveness.is_up());
+        let has_level = SUPPORTED_LEVELS.contains(self.level)
+            && (self.link.get_peer_levels()).is_some_and(|levels| levels.contains(self.level));
+        let (peer, is_up) = (self.link.peer.id, self.link.liveness.is_up() && has_level);
         if std::mem::replace(&mut self.is_up, is_up) == is_up {
             return;
         }

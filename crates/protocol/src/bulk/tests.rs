@@ -182,3 +182,13 @@ fn handshake_is_invalid_on_the_mesh_link() {
     let outcome = node.handle_datagram(pair.now, source, &initiation[1..]);
     assert_eq!(outcome, Err(DatagramError::Forged));
 }
+
+#[test]
+fn link_is_down_while_an_end_lacks_the_fleets_level() {
+    let mut pair = Pair::connect();
+    let later_level = Level(SUPPORTED_LEVELS.highest.0 + 1);
+    pair.links[1].apply_manifest(pair.now, &build_member(0), later_level, &mut pair.rng);
+    pair.send_reliable_message(&[1]);
+    pair.run_for(2_000);
+    assert_eq!(pair.take_events(1), ["down"]);
+}

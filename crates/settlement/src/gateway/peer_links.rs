@@ -84,7 +84,8 @@ impl PeerLinks {
             let mut link = previous_links.remove(&peer.id).unwrap_or_else(|| {
                 BulkLink::new(now, (manifest, &self.secret), peer, &mut self.entropy)
             });
-            link.set_peer(now, peer, &mut self.entropy);
+            let level = manifest.parameters.protocol_level;
+            link.apply_manifest(now, peer, level, &mut self.entropy);
             self.links.insert(peer.id, link);
         }
         let removed_peers = previous_links.into_keys();
