@@ -146,7 +146,6 @@ def test_fleet_keeps_its_power_and_every_interval(
         host.run_command("fleet wait")
         with stream_setpoints(host) as times_s:
             wait_until("the stream has begun", lambda: len(times_s) > 1)
-            host.wait_for_new_intervals(SITES)
             roll_forward_and_back(host, test_build)
             activate_without_late_site(host, test_build)
             host.run_command(f"fleet restart --pause 1 --nodes {LATE_SITE}")

@@ -25,7 +25,6 @@ def test_every_record_price_stop_limit_and_backup_is_intact(tmp_path: Path) -> N
     host = Host(tmp_path)
     host.install_release(Path(OLD_BINARY))
     with run_fleet(host):
-        host.wait_for_new_intervals(SITES)
         host.run_command("prices set 0.50")
         host.run_command("prices set 0.70 --from 2040-01-01T00:00Z")
         host.run_command("site limits --data fleet/data/1 --max-discharge-power 250kW")

@@ -112,4 +112,11 @@ def run_fleet(host: Host) -> Iterator[None]:
         plan_path.write_text(json.dumps(plan))
         stack.callback(host.run_command, "fleet down")
         host.run_command("fleet up")
+        wait_until(
+            "every site has a ledger with a saved interval",
+            lambda: all(
+                "saved until" in host.fetch_site_status(site)["settlement"]
+                for site in SITES
+            ),
+        )
         yield
