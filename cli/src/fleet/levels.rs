@@ -58,7 +58,7 @@ fn build_release_key(release: Option<&Release>) -> Option<(u8, Vec<u64>)> {
         .version
         .split('.')
         .map_while(|number| number.parse().ok());
-    Some((release?.highest_level, numbers.collect()))
+    Some((release?.highest_protocol_level, numbers.collect()))
 }
 
 pub fn print_versions(connection: &ConnectionArguments) -> Result<()> {

@@ -9,24 +9,24 @@ pub struct Release {
     /// The version of the software.
     pub version: String,
     /// The lowest protocol level that it supports.
-    pub lowest_level: u8,
+    pub lowest_protocol_level: u8,
     /// The highest protocol level that it supports.
-    pub highest_level: u8,
+    pub highest_protocol_level: u8,
 }
 
 impl Release {
     pub fn new(version: String, levels: LevelRange) -> Self {
         Self {
             version,
-            lowest_level: levels.lowest.0,
-            highest_level: levels.highest.0,
+            lowest_protocol_level: levels.lowest.0,
+            highest_protocol_level: levels.highest.0,
         }
     }
 
     pub fn get_levels(&self) -> LevelRange {
         LevelRange {
-            lowest: Level(self.lowest_level),
-            highest: Level(self.highest_level),
+            lowest: Level(self.lowest_protocol_level),
+            highest: Level(self.highest_protocol_level),
         }
     }
 }
