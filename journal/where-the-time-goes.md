@@ -74,3 +74,8 @@ The machines mostly wait, so the coordination must change, before any work on th
 
 The last phase was first 98% of a host's step. Its last host then took 1.2 s at the median setpoint, while the fleet was within 1% after 0.22 s.
 Balancing moves a host by a few percent of a step between two setpoints, and the hosts' movements cancel. 90% is above that in all but the first seconds.
+
+## 40,000 sites with settlement's new transport
+
+**Question.** The load rig saves 40,000 virtual sites in 16 s instead of 45 s. Does that hold with real sites, their relays and their
+dispatch, and does a settlement still disturb the setpoints? The rig runs neither. 40,000 sites need 100 machines of 4 cores, as for 0.3.0.
