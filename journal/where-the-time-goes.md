@@ -79,3 +79,32 @@ Balancing moves a host by a few percent of a step between two setpoints, and the
 
 **Question.** The load rig saves 40,000 virtual sites in 16 s instead of 45 s. Does that hold with real sites, their relays and their
 dispatch, and does a settlement still disturb the setpoints? The rig runs neither. 40,000 sites need 100 machines of 4 cores, as for 0.3.0.
+
+One run of `d74ff293`, whose dispatch is still that of 0.3.0, on the same network. Each gateway has a machine of 8 cores, 40 ms and 2% of loss from the
+others, with socket buffers of 4 MiB. The earlier run had another seed and other machines, and its gateways shared one machine, so the columns do not isolate the transport's gain.
+[The load rig](receipt-transport.md) does.
+
+```sh
+nexbridge scenario generate large --sites 40000 --seed 36104 --duration 130 --pattern reversal --spacing 3.03 --settlement-interval 70 --crash-period 60
+```
+
+| Times in seconds | 0.3.0 | `d74ff293` |
+|---|---|---|
+| Save: median, slowest. P3 allows 30, and the clearing is now spread over 14 | 24.6, 44.3 | **16.0, 19.0** |
+| P3 | Fails for 36% of the sites | Passes |
+| Response over all 43 setpoints: p50, p90, slowest. The limit is about 0.09 | 0.39, 0.66, 3.75 | 0.45, **2.80, 5.65** |
+| A host's power starts to move: half, 90% and all of the hosts, p50 of the setpoints | 0.11, 0.12, 0.14 | 0.11, 0.12, 0.19 |
+| It has made half of its step | 0.18, 0.20, 0.24 | 0.17, 0.19, 0.36 |
+| It has made 90% of its step | | 0.22, 0.27, 0.63 |
+| Cores until 90% of the hosts are there: programs, kernel, interrupts, disk, stolen, idle (%) | | 14, 26, 6, 1, 9, 44 |
+| The gateways' cores during the settlement, without stolen time | | 9 to 20% busy |
+| Start-up | | 27 |
+| P1 | Passes | **Fails** `truthful_status` once, with figures 10.4 s old. P2 and P4 pass |
+
+**Why the last ones were last: two slow machines, and then waiting for them.** From 8 to 31 s, before any settlement, hosts 54 and 102 had 61 and 65% of their time
+stolen, and stalled for 0.4 to 2.3 s at a time. They hold 2% of the sites, but every sum waits for all of its sites.
+Status got new figures only every 5 to 10 s, and **all 40,000 sites went to 0 W**, from 19.7 to 21.3 s and from 28.0 to 30.7 s. Both drops came at the end of such a gap,
+so I infer that the leases ran out; the logs do not show it. A slow host must cost only its own sites' share.
+
+The settlement still shows: three of the eight setpoints from 70 to 92 s took 1.5 to 4.5 s, while four hosts with 43 to 53% of stolen time were at most 10% idle.
+The other five took 0.33 to 0.55 s.
