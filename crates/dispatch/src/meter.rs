@@ -270,6 +270,7 @@ pub(crate) mod tests {
             overshoot: None,
             max_charge_w: None,
             max_discharge_w: None,
+            second_order_lag: None,
             revert_timer: None,
             request_interval_s: 0.0,
         }

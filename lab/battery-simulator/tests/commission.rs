@@ -3,7 +3,8 @@
 use nexbridge_battery_simulator::{BatteryModel, BatteryParameters, Misbehavior, commission_model};
 use nexbridge_dispatch::commission::{Check, CheckKind};
 use nexbridge_scenario::{
-    GeneratorOptions, Inverter, InverterPopulation, RevertTimer, Site, generate_scenario,
+    GeneratorOptions, Inverter, InverterClass, InverterPopulation, RevertTimer, Site,
+    generate_scenario,
 };
 use nexbridge_types::battery::TimerTolerance;
 use nexbridge_types::inverter::InverterProfile;
@@ -59,6 +60,7 @@ fn field_inverters_pass_with_profiles_near_their_parameters() {
         ..GeneratorOptions::default()
     })
     .unwrap();
+    let (mut fast_count, mut fitted_count) = (0, 0);
     for (site, inverter) in scenario.sites.iter().zip(scenario.inverters) {
         let rating = site.nameplate.get_rating();
         for (test_power, test_percent) in [(None, 20.0), (Some(rating), 100.0)] {
@@ -87,8 +89,16 @@ fn field_inverters_pass_with_profiles_near_their_parameters() {
                 }),
             ];
             assert!(!conditions.contains(&false), "{conditions:?}: {context}");
+            if inverter.class == InverterClass::Fast {
+                fast_count += 1;
+                fitted_count += usize::from(profile.has_lag_model());
+            }
         }
     }
+    assert!(
+        100 * fitted_count >= 95 * fast_count,
+        "{fitted_count} of {fast_count}"
+    );
 }
 
 #[test]
@@ -107,7 +117,7 @@ fn delay_is_resolved_behind_a_slow_register_without_noise() {
 }
 
 #[test]
-fn second_order_and_ramp_limited_inverters_get_no_overdrive() {
+fn second_order_and_ramp_limited_inverters_get_no_first_order_lag() {
     for (damping_ratio, ramp_limit_percent_per_s) in [
         (Some(0.6), f64::INFINITY),
         (Some(1.0), f64::INFINITY),
@@ -121,6 +131,10 @@ fn second_order_and_ramp_limited_inverters_get_no_overdrive() {
         };
         let profile = commission_inverter(inverter).unwrap();
         assert_eq!(profile.first_order_lag_s, None, "{inverter:?}");
+        let measured = profile
+            .second_order_lag
+            .map(|lag| (20.0 * lag.damping_ratio).round() / 20.0);
+        assert_eq!(measured, damping_ratio, "{inverter:?}");
     }
 }
 

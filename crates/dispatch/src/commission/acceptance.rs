@@ -7,15 +7,18 @@ use nexbridge_types::inverter::InverterProfile;
 const MAX_DELAY_S: f64 = 5.0;
 
 impl Commissioning {
-    pub(super) fn check_profile(&mut self) -> Result<InverterProfile, Check> {
+    pub(super) fn build_profile(&self) -> Result<InverterProfile, Check> {
         let profile =
             analysis::build_profile(&self.finished_steps, &self.register, self.get_rating_w());
-        let profile = profile.ok_or_else(|| {
+        profile.ok_or_else(|| {
             CheckKind::Sign.build_failure(format!(
                 "commanded {} W, metered {} W; the power does not follow the setpoint",
                 self.setpoint.0, self.reading.power.0
             ))
-        })?;
+        })
+    }
+
+    pub(super) fn check_profile(&mut self, profile: InverterProfile) -> Result<(), Check> {
         let describe_power = |power_w: Option<f64>, unit: &str| {
             power_w.map_or("none".to_owned(), |power_w| format!("{power_w:.0} {unit}"))
         };
@@ -37,11 +40,7 @@ impl Commissioning {
             InverterProfile::MAX_SETTLING_TIME_S,
             profile.refresh_s,
             describe_power(profile.ramp_w_per_s, "W/s"),
-            if profile.first_order_lag_s.is_some() {
-                "on"
-            } else {
-                "off"
-            }
+            if profile.has_lag_model() { "on" } else { "off" }
         );
         for (kind, is_passed, detail) in [
             (
@@ -58,6 +57,6 @@ impl Commissioning {
         ] {
             self.checks.push_back(kind.evaluate(is_passed, detail)?);
         }
-        Ok(profile)
+        Ok(())
     }
 }

@@ -1,16 +1,14 @@
 //! Derives an inverter's profile from the readings of the test steps.
 
+use super::lag::{Lag, ResponsePoint, fit_lag_model};
 use super::step::{POLL_INTERVAL_S, Register, Step, estimate_noise};
 use nexbridge_types::Power;
 use nexbridge_types::inverter::{InverterProfile, Overshoot};
 
 /// Covers steps beyond those of the test, and a busier host.
 const SETTLING_FACTOR: f64 = 1.25;
-/// The part of a step whose samples give its dynamics. The early and the late samples meet at the middle value.
+/// The part of a step whose samples give its dynamics. It has risen at the middle value.
 const FIT_FRACTIONS: [f64; 3] = [0.05, 0.6, 0.95];
-/// The early and the late time constant of a first-order lag agree within this share, less twice the
-/// standard error of their difference. Those of a critically damped second-order lag differ by 40%.
-const MAX_LAG_DISAGREEMENT: f64 = 0.15;
 /// A power that is short of the fitted line by less than this share is no limit.
 const MIN_LIMIT_SHORTFALL: f64 = 0.01;
 const MIN_FIT_POINT_COUNT: usize = 4;
@@ -63,14 +61,6 @@ struct Progress {
     distance_w: f64,
 }
 
-/// A sample at any time of a step.
-struct ResponsePoint {
-    time_s: f64,
-    /// The part of the step that is complete, and the magnitude of the whole step.
-    fraction: f64,
-    size_w: f64,
-}
-
 /// Returns `None` if no larger setpoint yielded more power. `rating_w` is the larger rating.
 pub(super) fn build_profile(
     steps: &[Step],
@@ -88,23 +78,24 @@ pub(super) fn build_profile(
     let line = fit_steady_state(steps, register)?;
     let [max_charge_w, max_discharge_w] =
         [-1.0, 1.0].map(|sign| find_limit(steps, register, &line, sign));
+    let mean_delay_s = measure_delay(steps, register);
+    let points = pool_responses(steps, 2.0 * register.get_threshold_w());
+    let lag = fit_lag_model(&points, noise_w.hypot(register.step_w), mean_delay_s);
     let progress = list_progress(steps, register);
-    let lag_fit = fit_lag(progress.iter());
     let ramp_fit = fit_progress(progress.iter(), |point| point.distance_w).filter(|ramp| {
-        ramp.slope > 3.0 * ramp.slope_error
-            && lag_fit
-                .as_ref()
-                .is_none_or(|lag| ramp.residual < lag.residual)
+        lag.is_none()
+            && ramp.slope > 3.0 * ramp.slope_error
+            && fit_lag(progress.iter()).is_none_or(|line| ramp.residual < line.residual)
     });
     let ramp_w_per_s = ramp_fit.as_ref().map(|ramp| ramp.slope.recip());
-    let delay_s = (ramp_fit.as_ref()).map_or_else(
-        || measure_delay(steps, register),
-        |ramp| ramp.intercept.max(0.0),
-    );
+    let delay_s = (ramp_fit.as_ref()).map_or(mean_delay_s, |ramp| ramp.intercept.max(0.0));
     let settling_time_s =
         measure_settling_time(steps, register, ramp_w_per_s).max(delay_s + register.refresh_s);
-    let first_order_lag_s = (lag_fit.map(|lag| lag.slope))
-        .filter(|lag_s| ramp_fit.is_none() && is_first_order(&progress, *lag_s));
+    let (first_order_lag_s, second_order_lag) = match lag {
+        Some(Lag::FirstOrder(lag_s)) => (Some(lag_s), None),
+        Some(Lag::SecondOrder(lag)) => (None, Some(lag)),
+        None => (None, None),
+    };
     Some(InverterProfile {
         gain: line.slope,
         offset_w: line.intercept,
@@ -114,6 +105,7 @@ pub(super) fn build_profile(
         settling_time_s: SETTLING_FACTOR * settling_time_s,
         ramp_w_per_s,
         first_order_lag_s,
+        second_order_lag,
         overshoot: measure_overshoot(steps, register)
             .filter(|_| first_order_lag_s.is_none() && ramp_fit.is_none()),
         max_charge_w: max_charge_w.filter(|limit| (limit.0 as f64) < rating_w),
@@ -200,23 +192,6 @@ fn fit_progress<'a>(
 /// For a first-order lag, the slope is the time constant and the intercept is the dead time.
 fn fit_lag<'a>(points: impl Iterator<Item = &'a Progress> + Clone) -> Option<Line> {
     fit_progress(points, |point| -(-point.fraction).ln_1p())
-}
-
-fn is_first_order(points: &[Progress], lag_s: f64) -> bool {
-    let early = fit_lag(
-        points
-            .iter()
-            .filter(|point| point.fraction < FIT_FRACTIONS[1]),
-    );
-    let late = fit_lag(
-        points
-            .iter()
-            .filter(|point| point.fraction >= FIT_FRACTIONS[1]),
-    );
-    early.zip(late).is_some_and(|(early, late)| {
-        (early.slope - late.slope).abs() + 2.0 * early.slope_error.hypot(late.slope_error)
-            < MAX_LAG_DISAGREEMENT * lag_s
-    })
 }
 
 /// Returns the samples of all steps larger than `min_size_w`, in the order of their times. Each step meets the

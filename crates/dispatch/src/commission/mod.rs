@@ -8,6 +8,7 @@ mod acceptance;
 mod analysis;
 mod check;
 mod energy;
+mod lag;
 mod plan;
 mod step;
 mod timer;
@@ -257,12 +258,16 @@ impl Commissioning {
             };
             return Err(CheckKind::Sign.build_failure(format!("{}; {cause}", describe(settled_w))));
         }
-        match self.planned_setpoints.pop_front() {
-            Some(next_w) => self.start_step(now, next_w),
-            None => {
-                let profile = self.check_profile()?;
+        if self.planned_setpoints.is_empty() {
+            let profile = self.build_profile()?;
+            self.planned_setpoints = self.plan_repeated_steps(&profile);
+            if self.planned_setpoints.is_empty() {
+                self.check_profile(profile)?;
                 self.start_timer_test(now, profile);
             }
+        }
+        if let Some(next_w) = self.planned_setpoints.pop_front() {
+            self.start_step(now, next_w);
         }
         Ok(())
     }

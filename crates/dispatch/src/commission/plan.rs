@@ -1,9 +1,11 @@
 //! The setpoints of the test.
 
+use super::step::POLL_INTERVAL_S;
 use super::{Check, CheckKind, Commissioning};
 use crate::charge_filter::MAX_STEP_PERCENT;
 use nexbridge_types::Power;
 use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
+use nexbridge_types::inverter::InverterProfile;
 use std::collections::VecDeque;
 
 /// Shares of the larger rating.
@@ -15,6 +17,13 @@ const PENULTIMATE_SHARE: f64 = 0.85;
 const MIN_RESOLUTION_STEP_COUNT: f64 = 5.0;
 /// Distance from a charge limit, in percentage points, within which a direction is not tested.
 const CHARGE_MARGIN_PERCENT: f64 = 3.0;
+/// An inverter within this delay and this refresh period repeats a step until each span of the delay has this many samples.
+const MAX_REPEATED_DELAY_S: f64 = 0.25;
+const MAX_REPEATED_REFRESH_S: f64 = 0.5;
+const SAMPLE_COUNT_PER_DELAY: f64 = 32.0;
+const MAX_STEP_COUNT: usize = 140;
+/// The share of the range of those steps by which the small ones move.
+const SMALL_STEP_SHARE: f64 = 0.2;
 
 impl Commissioning {
     /// Returns the distance to the charge limit that a power with the sign of `power_w` approaches.
@@ -39,6 +48,38 @@ impl Commissioning {
             )));
         }
         Ok(())
+    }
+
+    /// Returns the further setpoints that the fit of a fast inverter's lag needs, because its power register shows only
+    /// one or two samples of each step. They stay within the default test power. Half of the steps are small, so
+    /// that the fit can tell a lag from a high ramp limit.
+    pub(super) fn plan_repeated_steps(&self, profile: &InverterProfile) -> VecDeque<f64> {
+        let (steps, rating_w) = (&self.finished_steps, self.get_rating_w());
+        let max_power_w = (DEFAULT_TEST_SHARE * rating_w).round();
+        let setpoints =
+            (steps[1..].iter()).map(|step| step.setpoint_w.clamp(-max_power_w, max_power_w));
+        let highest_w = setpoints.clone().fold(f64::MIN, f64::max);
+        let lowest_w = setpoints.fold(f64::MAX, f64::min);
+        let ramp_time_s = (profile.ramp_w_per_s).map_or(0.0, |rate| (highest_w - lowest_w) / rate);
+        let delay_s = profile.delay_s + ramp_time_s / 2.0;
+        if profile.has_lag_model()
+            || !(POLL_INTERVAL_S..=MAX_REPEATED_DELAY_S).contains(&delay_s)
+            || profile.refresh_s > MAX_REPEATED_REFRESH_S
+        {
+            return VecDeque::new();
+        }
+        let step_count = (SAMPLE_COUNT_PER_DELAY * profile.refresh_s / delay_s) as usize;
+        let small_step_w = (SMALL_STEP_SHARE * (highest_w - lowest_w)).round();
+        let cycle = [
+            highest_w,
+            highest_w - small_step_w,
+            lowest_w,
+            lowest_w + small_step_w,
+        ];
+        // A fit that has failed with enough samples gets as many again.
+        let total_count = (step_count.max(2 * steps.len())).min(MAX_STEP_COUNT);
+        let count = total_count.saturating_sub(steps.len());
+        cycle.into_iter().cycle().take(count).collect()
     }
 
     /// Returns setpoints of doubling magnitude in each usable direction.

@@ -76,7 +76,7 @@ pub struct Device {
     estimator: Estimator,
     /// `None` unless commissioning found a first-order lag.
     overdrive: Option<Overdrive>,
-    /// `None` unless commissioning found an overshoot.
+    /// `None` unless commissioning found a second-order lag or an overshoot.
     shaper: Option<StepShaper>,
     /// `None` unless commissioning found a ramp limit.
     ramp: Option<RampModel>,
@@ -152,7 +152,7 @@ impl Device {
         self.profile = Some(profile);
         self.estimator = Estimator::new(&self.nameplate, self.profile);
         self.overdrive = Overdrive::from_profile(&profile);
-        self.shaper = profile.overshoot.map(StepShaper::new);
+        self.shaper = StepShaper::from_profile(&profile);
         self.ramp = RampModel::from_profile(&profile);
         self.meter = MeterAligner::new(self.profile);
     }
@@ -397,12 +397,12 @@ impl Device {
             return;
         }
         let write_interval = self.get_write_interval();
+        let limits = limits.clamp_range(self.estimator.get_range());
         if let Some(overdrive) = &mut self.overdrive {
-            let limits = limits.clamp_range(self.estimator.get_range());
             overdrive.start_pulse(now, step, limits, write_interval);
         }
         if let Some(shaper) = &mut self.shaper {
-            shaper.start_step(now, step);
+            shaper.start_step(now, step, limits, write_interval);
         }
     }
 
@@ -410,6 +410,9 @@ impl Device {
     pub fn handle_write_sent(&mut self, now: Instant) {
         if let Some(overdrive) = &mut self.overdrive {
             overdrive.handle_write_sent(now);
+        }
+        if let Some(shaper) = &mut self.shaper {
+            shaper.handle_write_sent(now);
         }
     }
 

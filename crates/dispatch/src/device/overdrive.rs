@@ -8,17 +8,17 @@ use nexbridge_types::inverter::InverterProfile;
 use std::time::Duration;
 
 /// The first write exceeds the final one by this share of the step, as far as the limits allow.
-const EXTRA_SHARE: f64 = 0.25;
+pub(super) const EXTRA_SHARE: f64 = 0.25;
 /// With less than this share, the pulse would last about as long as the lag needs by itself.
 const MIN_EXTRA_SHARE: f64 = 0.03;
 /// Overdrive is off while the timer that ends it is later than this share of the lag, on average. The
 /// second share applies if the meter can trim that lateness away.
-const MAX_LATENESS_SHARE: f64 = 0.1;
+pub(super) const MAX_LATENESS_SHARE: f64 = 0.1;
 const MAX_TRIMMED_LATENESS_SHARE: f64 = 0.4;
 /// It is also off while the meter shows a mean overshoot of more than this share of the step.
 const MAX_OVERSHOOT_SHARE: f64 = 0.05;
 /// The weight of one pulse in those means, and in the trim.
-const MEAN_WEIGHT: f64 = 0.25;
+pub(super) const MEAN_WEIGHT: f64 = 0.25;
 const TRIM_WEIGHT: f64 = 0.5;
 /// A register shows the power at the end of a pulse if the delay exceeds the lag by at most this share.
 const MAX_FRESH_DELAY_SHARE: f64 = 0.15;

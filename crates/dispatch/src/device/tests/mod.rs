@@ -1,6 +1,7 @@
 //! One device in a closed loop with a battery model, with the polls and renewals of a site.
 
 mod estimator;
+mod lags;
 mod overdrive;
 mod readings;
 

@@ -199,6 +199,7 @@ fn underdamped_inverter_does_not_overshoot_with_a_profile() {
             let profile = measure_profile(inverter);
             let unshaped = InverterProfile {
                 overshoot: None,
+                second_order_lag: None,
                 ..profile
             };
             let [shaped_share, unshaped_share] = [profile, unshaped].map(|profile| {
