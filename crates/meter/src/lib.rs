@@ -12,6 +12,7 @@ mod estimate;
 #[cfg(test)]
 mod exactness_tests;
 mod freeze;
+mod interpolation;
 mod limits;
 mod motion;
 mod orientation;
@@ -28,6 +29,7 @@ mod window;
 pub use charge::ChargeMask;
 pub use estimate::MAX_READING_GAP_MS;
 pub use freeze::FreezeFilter;
+pub use interpolation::interpolate_reading;
 pub use limits::Limits;
 pub use sample::{MaskedCharge, MeterState, OrientationStatus, RegisterOutage, Registers, Sample};
 

@@ -141,6 +141,8 @@ pub struct BatteryReading {
     pub write_interval: Duration,
     /// The time in which the device takes one setpoint and answers one poll, with its pauses between requests.
     pub request_cycle: Duration,
+    /// The time since the request for the power and the energy. The device has sampled them within it.
+    pub latency: Duration,
     /// The timeout of the device's revert timer. `None` if it keeps none.
     pub revert_timeout: Option<Duration>,
 }
@@ -164,6 +166,7 @@ impl Default for BatteryReading {
             capacity: None,
             write_interval: Duration::ZERO,
             request_cycle: Duration::ZERO,
+            latency: Duration::ZERO,
             revert_timeout: Some(REVERT_TIMEOUT),
         }
     }

@@ -197,6 +197,7 @@ fn reading_equals_the_reading_of_the_model_with_its_ratings() {
             BatteryReading {
                 write_interval,
                 request_cycle: reading.request_cycle,
+                latency: reading.latency,
                 meter_id: reading.meter_id,
                 ..expected
             }

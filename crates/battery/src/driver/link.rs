@@ -62,6 +62,8 @@ pub(super) struct Link {
     batch: Vec<Transaction>,
     is_pipelined: bool,
     busy_count: u32,
+    /// The time of the latest send.
+    pub sent_at: Instant,
     /// The time of the latest send or response.
     active_at: Instant,
     /// When the requests in flight time out or, without any, when the next one is sent.
@@ -100,6 +102,7 @@ impl Link {
             batch: Vec::new(),
             is_pipelined: false,
             busy_count: 0,
+            sent_at: Instant(0),
             active_at: Instant(0),
             deadline: Instant(0),
             latency: None,
@@ -164,7 +167,7 @@ impl Link {
                 transaction.id = Some(self.header.transaction_id);
                 transaction.request.encode(self.header, &mut self.output);
             }
-            self.active_at = now;
+            (self.sent_at, self.active_at) = (now, now);
             self.pacer.handle_request(now);
             self.deadline = now + self.compute_timeout();
         }

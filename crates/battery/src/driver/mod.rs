@@ -276,6 +276,7 @@ impl BatteryDriver {
             request_interval: self.battery.get_request_interval(),
             request_cycle,
         };
+        let latency = now - meter.sampled_after;
         let min_write_interval = description.get_min_write_interval();
         self.write_latency = (self.battery.max_write_latency.take()).or(self.write_latency);
         // A write waits for the responses of a poll.
@@ -301,6 +302,7 @@ impl BatteryDriver {
                 .unwrap_or(poll_duration)
                 .max(min_write_interval),
             request_cycle,
+            latency,
             revert_timeout: self.status.watchdog,
             ..measurement.to_reading(self.offset)
         })

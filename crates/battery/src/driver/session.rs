@@ -97,7 +97,9 @@ pub(super) struct Session {
     pub is_polling: bool,
     /// The end of the latest complete poll.
     pub polled_at: Instant,
-    /// The same for a poll with the charge level.
+    /// When that poll's last request, for the power and the energy, was sent.
+    pub sampled_after: Instant,
+    /// The end of the latest poll with the charge level.
     level_polled_at: Option<Instant>,
     /// The newest setpoint that the device has not acknowledged and that is not in flight.
     pending_setpoint: Option<Setpoint>,
@@ -134,6 +136,7 @@ impl Session {
             batch: Batch::default(),
             is_polling: false,
             polled_at: Instant(0),
+            sampled_after: Instant(0),
             level_polled_at: None,
             pending_setpoint: None,
             sent_power: Power::ZERO,
@@ -384,7 +387,7 @@ impl Session {
         let request_cycle = self.get_request_cycle();
         let description = &self.address.description;
         let mut batch = mem::take(&mut self.batch);
-        let (_, stage) = self.connection.as_mut().expect("a link has responded");
+        let (link, stage) = self.connection.as_mut().expect("a link has responded");
         let device = match stage {
             Stage::Running(device) => device,
             Stage::Discovering(discovery) => {
@@ -451,7 +454,7 @@ impl Session {
         if batch.is_poll && is_complete && device.confirm_scales(description) {
             device.is_ready = true;
             (self.is_polling, self.polled_at) = (false, now);
-            self.is_poll_interrupted = false;
+            (self.sampled_after, self.is_poll_interrupted) = (link.sent_at, false);
             if batch.has_level {
                 self.level_polled_at = Some(now);
             }

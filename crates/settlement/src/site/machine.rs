@@ -17,7 +17,7 @@ use crate::{
     StatementRoot,
 };
 use ed25519_dalek::SigningKey;
-use nexbridge_meter::{ChargeMask, Limits, MAX_READING_GAP_MS};
+use nexbridge_meter::{ChargeMask, Limits, interpolate_reading};
 use nexbridge_types::{
     BatteryReading, Channel, FleetTime, Instant, NodeManifest, RoundReport, SecretKey, Service,
     ServiceEvent, ServiceOutput, Signed,
@@ -34,7 +34,9 @@ const FIRST_READING_TIMEOUT: Duration = Duration::from_hours(1);
 const BATTERY_OUTAGE_TIMEOUT: Duration = Duration::from_secs(25);
 /// The same for a site that has no earlier reading, and therefore no unread energy.
 const NEW_METER_TIMEOUT: Duration = Duration::from_secs(5);
-/// Battery events come every second, so a longer gap than this is a pause of the process.
+/// Polls are at most 1.25 s apart. An interval whose last reading may be older than this waits for the next one.
+const MAX_READING_AGE: Duration = Duration::from_millis(1_300);
+/// Battery events come every second, so a longer gap than this and two request cycles is a pause of the process.
 const MAX_BATTERY_EVENT_GAP: Duration = Duration::from_secs(3);
 /// How long a site that has the time waits for its store and for absent neighbors to return its readings.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -368,8 +370,12 @@ impl SiteSettlement {
         let Some(time) = self.clock.map(|clock| clock.read(now)) else {
             return;
         };
+        if let Some(reading) = reading {
+            self.divide_reading_gap(time, reading);
+        }
         self.close_intervals(now);
-        self.pause_deadline = Some(now + MAX_BATTERY_EVENT_GAP);
+        let request_cycle = reading.map_or(Duration::ZERO, |reading| reading.request_cycle);
+        self.pause_deadline = Some(now + MAX_BATTERY_EVENT_GAP + 2 * request_cycle);
         match (reading, &mut self.restoration) {
             (
                 Some(reading),
@@ -384,6 +390,37 @@ impl SiteSettlement {
             (None, _) => {}
         }
         self.retirement.update(time, &self.manifest.member, reading);
+    }
+
+    /// Returns the time after which the newest reading is too old to end an interval.
+    fn find_stale_time(&self) -> Option<FleetTime> {
+        let (time, reading) = self.last_reading?;
+        let remaining = MAX_READING_AGE.saturating_sub(reading.latency);
+        Some(FleetTime(time.0 + remaining.as_millis() as u64))
+    }
+
+    /// If the open interval has ended before the late `reading`, gives it its part of the energy since the last one.
+    fn divide_reading_gap(&mut self, time: FleetTime, reading: &BatteryReading) {
+        let open =
+            (self.account.recorder.as_ref()).and_then(|recorder| recorder.get_readings().last());
+        let (Some(open), Some((last_time, last))) = (open, self.last_reading) else {
+            return;
+        };
+        let end_time = self.schedule.get_end_time(open.interval);
+        if open.end.time == last_time
+            && last_time < end_time
+            && Some(time) > self.find_stale_time()
+            && self.schedule.get_interval(time) == open.interval + 1
+            && let Some(end_reading) = interpolate_reading(
+                [&last, reading],
+                end_time.0 - last_time.0,
+                time.0 - last_time.0,
+                self.account.limits,
+            )
+        {
+            self.account.handle_reading(end_time, &end_reading);
+            (self.last_reading, self.pause_deadline) = (Some((end_time, end_reading)), None);
+        }
     }
 
     fn handle_uplink_event(&mut self, now: Instant, event: Event) {
@@ -517,10 +554,9 @@ impl SiteSettlement {
         true
     }
 
-    /// Returns `None` unless the interval in which the battery stopped answering has just ended.
+    /// Returns `None` unless the interval in which the readings stopped has just ended.
     fn find_outage_deadline(&self, now: Instant) -> Option<Instant> {
-        let (time, (reading_time, _)) = (self.clock?.read(now), self.last_reading?);
-        let outage_time = FleetTime(reading_time.0 + MAX_READING_GAP_MS);
+        let (time, outage_time) = (self.clock?.read(now), self.find_stale_time()?);
         let end_time = self
             .schedule
             .get_end_time(self.schedule.get_interval(outage_time));

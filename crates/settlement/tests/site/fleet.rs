@@ -41,6 +41,9 @@ pub struct Site {
     past_discharged_wh: VecDeque<i64>,
     pub has_zero_registers: bool,
     pub is_battery_silent: bool,
+    /// Whether the battery's readings are missing without any event, while its power continues.
+    pub is_stalled: bool,
+    pub request_cycle: Duration,
     pub has_fleet_time: bool,
     /// If set, the wall clock is reset at each start, and the site has only an unverified time that is this far ahead.
     pub unverified_lead_s: Option<i64>,
@@ -106,6 +109,8 @@ impl Fleet {
             past_discharged_wh: VecDeque::new(),
             has_zero_registers: false,
             is_battery_silent: false,
+            is_stalled: false,
+            request_cycle: Duration::ZERO,
             has_fleet_time: true,
             unverified_lead_s: None,
         }));
@@ -358,10 +363,13 @@ impl Fleet {
                 power: Power(energy_wh * 3_600),
                 discharged_energy: read_register(counted_wh - site.reset_wh),
                 charged_energy: read_register(INITIAL_WH),
+                request_cycle: site.request_cycle,
                 ..BatteryReading::default()
             };
             let reading = Some(reading).filter(|_| !site.is_battery_silent);
-            self.deliver_event(id, &ServiceEvent::Battery(reading));
+            if !site.is_stalled {
+                self.deliver_event(id, &ServiceEvent::Battery(reading));
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! The events in a site's life that the simulator's scenarios cannot express.
 
 mod fleet;
+mod late_readings;
 mod recovery;
 
 use fleet::{Fleet, INITIAL_WH, Rewrite, SITE_COUNT, TREASURER};

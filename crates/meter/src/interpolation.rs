@@ -1,0 +1,102 @@
+//! Estimates the registers between two readings, so that an interval can end there.
+
+use super::estimate::MS_PER_HOUR;
+use super::{Limits, read_registers};
+use nexbridge_types::{BatteryReading, Energy};
+
+/// A host that stalls for longer has let the revert timer expire, or has lost its battery.
+const MAX_STALL_MS: u64 = 6_000;
+
+/// Returns the reading at `elapsed_ms` into the `gap_ms` from `first` to `second`. The power is taken to make one step, at
+/// the time that yields the registers' increase, as at a new setpoint or at the expiry of the revert timer.
+///
+/// Returns `None` unless the registers have counted on as usual. The same applies to a gap in which the battery was
+/// unobserved for so long, and has moved so much energy, that the power may have taken any course.
+pub fn interpolate_reading(
+    [first, second]: [&BatteryReading; 2],
+    elapsed_ms: u64,
+    gap_ms: u64,
+    limits: Limits,
+) -> Option<BatteryReading> {
+    let (start, end) = (read_registers(first), read_registers(second));
+    let increase = end - start;
+    let increases_wh = [increase.discharged_wh, increase.charged_wh];
+    let is_continuous = first.meter_id == second.meter_id
+        && start != Default::default()
+        && increases_wh
+            .iter()
+            .all(|wh| limits.is_plausible(*wh, gap_ms));
+    let is_observed = gap_ms <= MAX_STALL_MS + 2 * first.request_cycle.as_millis() as u64
+        || increases_wh[0] + increases_wh[1] <= limits.get_tolerance_wh();
+    if !is_continuous || !is_observed {
+        return None;
+    }
+    let [first_w, second_w] = [first, second].map(|reading| reading.power.0 as f64);
+    let [elapsed_ms, gap_ms] = [elapsed_ms, gap_ms].map(|time_ms| time_ms as f64);
+    let net_w_ms = (increases_wh[0] - increases_wh[1]) as f64 * MS_PER_HOUR;
+    let step_ms = if first_w == second_w {
+        gap_ms
+    } else {
+        ((net_w_ms - second_w * gap_ms) / (first_w - second_w)).clamp(0.0, gap_ms)
+    };
+    let compute_count = |sign: f64, increase_wh: i64| {
+        let integrate_until = |time_ms: f64| {
+            (sign * first_w).max(0.0) * time_ms.min(step_ms)
+                + (sign * second_w).max(0.0) * (time_ms - step_ms).max(0.0)
+        };
+        // Energy that neither power explains is spread evenly.
+        let share = match integrate_until(gap_ms) {
+            0.0 => elapsed_ms / gap_ms,
+            total => integrate_until(elapsed_ms) / total,
+        };
+        (share * increase_wh as f64).round() as i64
+    };
+    Some(BatteryReading {
+        discharged_energy: Energy(start.discharged_wh + compute_count(1.0, increases_wh[0])),
+        charged_energy: Energy(start.charged_wh + compute_count(-1.0, increases_wh[1])),
+        ..*if elapsed_ms <= step_ms { first } else { second }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_types::{Nameplate, Power};
+
+    /// The power is in Wh per second.
+    fn build_reading((power, discharged_wh, charged_wh): (i64, i64, i64)) -> BatteryReading {
+        BatteryReading {
+            power: Power(3_600 * power),
+            discharged_energy: Energy(discharged_wh),
+            charged_energy: Energy(charged_wh),
+            ..BatteryReading::default()
+        }
+    }
+
+    #[test]
+    fn registers_follow_one_step_of_the_power() {
+        let limits = Limits::new(&Nameplate {
+            capacity: Energy(720_000),
+            max_charge: Power(720_000),
+            max_discharge: Power(720_000),
+        });
+        let first = build_reading((100, 5_000, 7_000));
+        for (second, gap_ms, expected_wh) in [
+            ((100, 5_400, 7_000), 4_000, Some((5_200, 7_000))),
+            // Reversals after 1 s and after 3 s.
+            ((-100, 5_100, 7_300), 4_000, Some((5_100, 7_100))),
+            ((-100, 5_300, 7_100), 4_000, Some((5_200, 7_000))),
+            // The revert timer has expired after 3 s.
+            ((0, 5_300, 7_000), 20_000, Some((5_200, 7_000))),
+            ((100, 7_000, 7_000), 20_000, None),
+            ((100, 300, 0), 4_000, None),
+            ((100, 90_000, 7_000), 4_000, None),
+        ] {
+            let reading =
+                interpolate_reading([&first, &build_reading(second)], 2_000, gap_ms, limits);
+            let values_wh =
+                reading.map(|reading| (reading.discharged_energy.0, reading.charged_energy.0));
+            assert_eq!(values_wh, expected_wh, "{second:?}");
+        }
+    }
+}
