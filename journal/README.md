@@ -15,6 +15,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Where the response time goes](response-time.md)
 - [The setpoint's flood](setpoint-flood.md)
 - [Overdrive](overdrive.md)
+- [Overdrive for field inverters](lag-fit.md)
 - [Fleets of fast and slow inverters](fast-sites-cover.md)
 - [Shortfall, sustainable and circulating power](status-lanes.md)
 - [Summing metered power from readings that are not simultaneous](status-metered-power.md)
@@ -48,6 +49,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Requests of the battery driver](battery-driver.md)
 - [Detecting and re-probing faulty batteries](battery-health.md)
 - [Device files](device-files.md)
+- [Pauses between requests, and revert timers that are not exact](device-pacing-and-timers.md)
 - [Measuring an inverter](commissioning.md)
 - [One estimator for gain, offset and limits](inverter-estimator.md)
 

@@ -1,0 +1,43 @@
+# Overdrive for field inverters
+
+## Problem
+
+Commissioning compared an early and a late regression of the lag. A register that refreshes every 0.1 to 0.2 s shows about two
+samples of a step, so that test passed 149 of 1,645 fast first-order inverters, and none of second order got a pulse. The mixed fleet was as slow as without overdrive.
+
+## Design
+
+- Weighted least squares fits a dead time and a lag of first or second order to the samples of all steps. A sample's variance is its noise plus
+  the slope times the poll interval.
+- A fast inverter repeats steps until the fit is precise, at most 140 in all and within 20% of the rating.
+- The fit is used only if its mean residuals are small in every part of the response, and if small steps are not earlier than large ones.
+- The excess stays at 25% of the step. A second-order lag gets two writes that cancel its poles, with the shortest hold within that bound.
+
+The alternative, a deadbeat step with a fixed hold of 30 ms, reached 0.22 s in a prototype. Its excess is 122% of the step and more, and it overshot by up
+to 136% on a busy host. After a crash that excess would flow until the timer expires.
+
+## Results
+
+RESULTS
+
+The mean step of 12 sites after the default commissioning, without the flood. The time is to within 1% of the step.
+
+| Response | Sites with a pulse | Overshoot, % of the step | Time without; with (s) |
+|---|---|---|---|
+| First order, 80 ms | 12 | 0.4 | 0.39; 0.14 |
+| Second order, damping 0.6, 0.8, 1 | 12 | 0.3, 0.2, 0 | 0.26, 0.34, 0.28; 0.18, 0.17, 0.16 |
+| Lags of 75 and 20 ms | 12 | 0.1 | 0.37; 0.16 |
+| Five lags of 20 ms | 12 | 1.1 | 0.23; 0.18 |
+| Moving average of 60 ms and a lag | 12 | 0.1 | 0.26; 0.12 |
+| Falls slower than it rises; faster | 11; 2 | 0 | 0.28, 0.41; 0.11, 0.40 |
+| Moving average of 150 ms; slow tail of 5% or 20%; ramp of 500 or 1,500%/s and a lag | 0 to 2 | 0 | Within 0.01 of each other |
+
+A stall of 100 ms at the end of the pulse overshoots by 18% of the step at first order and up to 30% at a damping of 0.6. One of 400 ms gives 27% and 35%.
+If a tenth of the fleet stalls, that is at most 7% of a reversal's command.
+
+## What failed
+
+- Whole bins hid a residual that changes its sign. Two of 12 moving averages then got a pulse, and the fleet overshot by 1.3% of the step. Half bins are tested too.
+- The ramp regression took a second-order inverter for a ramp-limited one. Letting an adequate fit overrule it is safe only with steps of two
+  sizes: steps of one size make a high ramp limit look like a second lag, whose pulse would overshoot a small step by about 9% (computed).
+- A power register with a filter of its own still adds to the fitted lag, and no reading can show that.
