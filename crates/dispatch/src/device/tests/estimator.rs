@@ -473,7 +473,14 @@ fn high_gain_is_found_at_the_rating_before_the_share_falls() {
 fn noise_at_the_rating_causes_no_bias_and_no_derate() {
     for gain in [0.985, 0.99, 1.0, 1.03] {
         for sign in [-1.0, 1.0] {
-            let mut bench = Bench::commission(Inverter { gain, ..FAST });
+            // A reading at the rating may be clipped, so it cannot correct an error of commissioning.
+            let inverter = Inverter { gain, ..FAST };
+            let profile = InverterProfile {
+                gain,
+                offset_w: FAST.offset_percent / 100.0 * RATING,
+                ..measure_profile(inverter)
+            };
+            let mut bench = Bench::new(build_parameters(inverter, 1), Some(profile));
             bench.set_share(sign);
             bench.run(5.0);
             let (mut error_sum, mut tick_count) = (0.0, 0.0);
