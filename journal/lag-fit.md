@@ -18,7 +18,15 @@ to 136% on a busy host. After a crash that excess would flow until the timer exp
 
 ## Results
 
-RESULTS
+Of 332 commissionings of fast inverters, half of them at the default 20%, 317 give a model. Simulated, 1,000 sites, 21 reversals from an unbalanced start:
+
+| Fleet | Response before, p50 / longest (s) | After | Largest overshoot before; after (% of the command) |
+|---|---|---|---|
+| Ideal | 0.16 / 0.17 | 0.16 / 0.17 | 0.04; 0.04 |
+| Mixed, commissioned up to the rating | 0.47 / 0.49 | 0.26 / 0.32 | 0.26; 0.27 |
+| Mixed, commissioned at 20% | 0.48 / over 3 | 0.24 / over 3 | 4.6; 4.8 |
+
+The last row's worst cases are the same without overdrive. That commissioning does not find the hidden limits above 20%.
 
 The mean step of 12 sites after the default commissioning, without the flood. The time is to within 1% of the step.
 
