@@ -14,5 +14,4 @@ that last the whole period have no noise and stay whole. The divisor depends onl
 
 **Cost.** Of 1,000 sites, the figure falls by 0.9% with half in service, 4% with a tenth, and 26% with three. A whole fleet's is unchanged.
 
-**Open.** If a few sites hold all usable energy, the totals equal those of a fleet in which all hold a little. The first needs a discount and the
-second none, and a lane that told them apart would show the levels' spread (`noise_of_the_few_sites_with_energy`).
+[A later change](../sustainable-power.md#the-noise) covers a few sites that hold all usable energy.

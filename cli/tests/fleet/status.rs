@@ -1,7 +1,7 @@
 //! Status and history, on real processes.
 
 use crate::harness::{TestFleet, assert_contains, wait_until};
-use nexbridge_api::Status;
+use nexbridge_api::{OutageList, Status};
 
 fn fetch_gateway_status(fleet: &TestFleet, index: u16) -> Option<Status> {
     let port = fleet.first_port + index;
@@ -42,4 +42,21 @@ fn paused_site_still_counts_as_having_saved_its_interval() {
         status.settlement.saved_site_count == 5
     });
     fleet.send_signal("4", "CONT");
+}
+
+#[test]
+fn drain_of_a_healthy_site_leaves_no_uncontrolled_power() {
+    let fleet = TestFleet::create(6, "");
+    fleet.run("fleet up");
+    fleet.wait_for_status("the sites are listed", |status| !status.versions.is_empty());
+    fleet.run("setpoint 2MW --once");
+    std::thread::scope(|scope| {
+        scope.spawn(|| fleet.run("site drain --data fleet/data/1"));
+        wait_until("the drained site is listed", || {
+            let status: Status = fleet.fetch_json("status --json").unwrap();
+            assert_eq!(status.uncontrolled_w, Some(0), "{:?}", status.alarms);
+            let outages: OutageList = fleet.fetch_json("status --unreachable --json").unwrap();
+            status.out_of_service_capacity_wh > Some(0) && outages.is_current
+        });
+    });
 }

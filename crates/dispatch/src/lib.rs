@@ -34,13 +34,13 @@ pub use device::{Device, READING_TIMEOUT};
 pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use meter::READING_AGE;
 pub use offer::{
-    FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE,
+    FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, STATUS_LANES, UNBALANCED_COUNT_LANE,
     list_lane_indexes,
 };
 pub use quantity::OfferQuantity;
 pub use reservation::Reservation;
 pub use schedule::Lease;
-pub use sustain::{compute_noise_bound, compute_noise_site_count, discount_sustainable_power};
+pub use sustain::{compute_noise_bound, discount_sustainable_power};
 pub use timing::LeaseTiming;
 pub use topic::Topic;
 

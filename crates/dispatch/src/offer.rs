@@ -62,8 +62,10 @@ define_lanes! {
     pub(crate) BLOCKED_COUNT_LANE;
     /// The square of the time by which the site's ramps may differ from the others', in `RAMP_DELAY_UNIT_S`.
     pub(crate) RAMP_DELAY_LANE;
+    /// The site's rating while its battery may deliver a power that no reading shows.
+    pub(crate) UNMETERED_RATING_LANE;
     /// The epoch's [`Topic`] gives their meaning.
-    pub(crate) TOPIC_LANES[5];
+    pub(crate) TOPIC_LANES[6];
     /// Per site, a lane holds a power or an energy in the [`LaneUnit`], a remainder below that unit, or at most
     /// `MAX_SITE_LANE_VALUE`, so that no sum overflows.
     end = pub LANE_COUNT
@@ -78,10 +80,23 @@ define_lanes! {
     pub(crate) FINAL_RATING_LANE;
     /// The site's rating, if it can deliver that for the whole period.
     pub(crate) CONTINUOUS_RATING_LANE;
-    /// `IN_SERVICE_CAPACITY_LANE` times the owner's reserve as a share, and times its square.
-    pub(crate) RESERVE_MOMENT_LANES[2];
+    /// The rating in `FINAL_RATING_LANE` over the squared distance from the owner's limit to the end level.
+    pub(crate) RESERVE_PROXIMITY_LANE;
+    /// The end level that the site assumes, and the count of the sites that have it from a result.
+    pub(crate) END_LEVEL_LANE;
+    pub(crate) END_LEVEL_COUNT_LANE;
     end = SUSTAINED_LANES_END
 }
+/// For the privacy audit: the lanes of a `SustainedPeriod` in their order, and the unmetered rating.
+pub const STATUS_LANES: [usize; 7] = [
+    SUSTAINABLE_POWER_LANE,
+    FINAL_RATING_LANE,
+    CONTINUOUS_RATING_LANE,
+    RESERVE_PROXIMITY_LANE,
+    END_LEVEL_LANE,
+    END_LEVEL_COUNT_LANE,
+    UNMETERED_RATING_LANE,
+];
 const _: () = assert!(SUSTAINED_LANES_END <= TOPIC_LANES[0] + TOPIC_LANES.len());
 
 /// The sum of this value over 500,000 sites fits a lane.
@@ -247,6 +262,7 @@ impl FleetTotals {
             expected_power: self.clamp_power(target),
             metered_power: Power(decode_lane(METERED_POWER_LANE)),
             gross_power: Power(decode_lane(GROSS_POWER_LANE)),
+            unmetered_rating: Power(decode_lane(UNMETERED_RATING_LANE)),
             sustainable_power: decode_sustained(SUSTAINABLE_POWER_LANE)
                 .min(decode_sustained(FINAL_RATING_LANE))
                 .max(decode_sustained(CONTINUOUS_RATING_LANE)),

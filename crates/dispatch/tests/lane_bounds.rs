@@ -9,11 +9,13 @@ use std::time::Duration;
 /// Sums the first offers of `site_count` equal sites of 1C that have restarted at `level_percent`.
 fn sum_first_offers(site_count: i32, capacity_wh: i64, level_percent: f64) -> FleetTotals {
     let total = capacity_wh * i64::from(site_count);
-    let unit = LaneUnit::from_parameters(&FleetParameters {
+    let parameters = FleetParameters {
+        site_count: site_count as u32,
         total_capacity: Energy(total),
         total_rating: Power(total),
         ..FleetParameters::default()
-    });
+    };
+    let unit = LaneUnit::from_parameters(&parameters);
     let mut controller = Controller::new(Nameplate {
         capacity: Energy(capacity_wh),
         max_charge: Power(capacity_wh),
@@ -39,7 +41,7 @@ fn sum_first_offers(site_count: i32, capacity_wh: i64, level_percent: f64) -> Fl
         &mut offer,
         unit,
         Topic::select_for_epoch(0),
-        site_count as u32,
+        &parameters,
     );
     let lanes = std::array::from_fn(|lane| {
         (offer.lanes[lane].checked_mul(site_count)).unwrap_or_else(|| {

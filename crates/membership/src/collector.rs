@@ -2,7 +2,7 @@
 
 use crate::census::Census;
 use crate::message::{Query, SiteReport, SiteState, Summary};
-use nexbridge_types::{Energy, FleetParameters, FleetTime, Instant, NodeId, RoundReport};
+use nexbridge_types::{Energy, FleetParameters, FleetTime, Instant, NodeId, Power, RoundReport};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ const SUMMARY_PERIOD: Duration = Duration::from_secs(30);
 const STABLE_DURATION: Duration = Duration::from_secs(2);
 /// The longest wait for unchanged totals, and the shortest spacing of summaries.
 const MAX_DELAY: Duration = Duration::from_secs(10);
-/// By itself, a change of the capacity in service counts only at a multiple of this fleet time. The time
+/// By itself, a change of the capacity in service or of the unmetered ratings counts only at a multiple of this fleet time. The time
 /// at which a faulty battery is found depends on its charge level, and a wiretap sees a census start.
 pub(super) const SERVICE_SAMPLE_PERIOD_MS: u64 = 10_000;
 /// Sites have this long after the end of an interval to save it before a census counts them.
@@ -37,7 +37,7 @@ pub struct CensusResult {
 pub type CensusHandler = Box<dyn FnMut(CensusResult) + Send>;
 
 /// The totals of a round that change when a site changes its state.
-type Totals = (u32, Energy, Energy);
+type Totals = (u32, Energy, Energy, Power);
 
 pub(super) struct Collector {
     pub gateway_index: u8,
@@ -71,7 +71,7 @@ impl Collector {
             gateway_index,
             parameters,
             handler,
-            totals: (u32::MAX, Energy::ZERO, Energy::ZERO),
+            totals: (u32::MAX, Energy::ZERO, Energy::ZERO, Power::ZERO),
             totals_changed_at: Instant(0),
             has_unsampled_change: false,
             outdated_since: None,
@@ -113,6 +113,7 @@ impl Collector {
             report.site_count,
             report.reachable_capacity,
             report.in_service_capacity,
+            report.unmetered_rating,
         );
         self.has_lost_site |= report.site_count < self.totals.0;
         let is_sampled = (totals.0, totals.1) != (self.totals.0, self.totals.1)

@@ -3,7 +3,7 @@
 use nexbridge_types::{FleetTime, LevelRange, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// An entry takes at most 21 bytes, so a page and its header fit `MAX_RELIABLE_MESSAGE_LENGTH`.
+/// An entry takes at most 22 bytes, so a page and its header fit `MAX_RELIABLE_MESSAGE_LENGTH`.
 pub(super) const PAGE_ENTRY_COUNT: usize = 1 << 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,6 +74,8 @@ pub struct SiteDetails {
     pub watchdog_timeout_s: Option<u16>,
     /// The commissioned time between two updates of the power register, in tenths of a second.
     pub refresh_period_ds: u8,
+    /// Whether this process has had a reading. Otherwise it does not know `watchdog_timeout_s`.
+    pub has_read_battery: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -92,6 +92,7 @@ pub struct MembershipService {
     id: NodeId,
     shared_state: SiteStateHandle,
     state: SiteStateTracker,
+    has_read_battery: bool,
     /// The neighbors whose link has been up at least once.
     neighbors: BTreeMap<NodeId, Neighbor>,
     /// By gateway index.
@@ -108,6 +109,7 @@ impl MembershipService {
             id,
             shared_state: SiteStateHandle::default(),
             state: SiteStateTracker::default(),
+            has_read_battery: false,
             neighbors: BTreeMap::new(),
             censuses: BTreeMap::new(),
             collector: None,
@@ -160,6 +162,7 @@ impl MembershipService {
                 levels: nexbridge_types::SUPPORTED_LEVELS,
                 watchdog_timeout_s: shared_state.watchdog_timeout_s,
                 refresh_period_ds: shared_state.refresh_period_ds,
+                has_read_battery: self.has_read_battery,
             });
             let entry = (
                 self.id,
@@ -290,6 +293,7 @@ impl Service for MembershipService {
             }
             ServiceEvent::Round(report) => self.handle_round(now, report),
             ServiceEvent::Battery(reading) => {
+                self.has_read_battery |= reading.is_some();
                 let is_meter_frozen = self.shared_state.lock_state().is_meter_frozen;
                 self.state
                     .handle_poll(reading.is_some() && !is_meter_frozen);

@@ -2,10 +2,7 @@
 
 use crate::flood::Flood;
 use crate::wire::announcement::EpochId;
-use nexbridge_dispatch::{
-    Controller, Lease, LeaseTiming, Offer, OfferRequest, Reservation, Topic,
-    compute_noise_site_count,
-};
+use nexbridge_dispatch::{Controller, Lease, LeaseTiming, Offer, OfferRequest, Reservation, Topic};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{
     BatteryReading, FleetParameters, GatewaySet, Instant, Power, RoundReport, ServiceEvent,
@@ -207,12 +204,7 @@ impl Command {
             Some(offer) => controller.add_measurements(now, request, offer),
             None => controller.build_offer(now, request, command),
         };
-        let site_count = compute_noise_site_count(
-            parameters.site_count,
-            parameters.total_capacity,
-            controller.get_capacity(),
-        );
-        controller.write_status_lanes(now, &mut offer, request.unit, topic, site_count);
+        controller.write_status_lanes(now, &mut offer, request.unit, topic, parameters);
         offer
     }
 

@@ -148,6 +148,8 @@ pub struct RoundReport {
     pub metered_power: Power,
     /// The sum of the magnitudes of the sites' metered powers.
     pub gross_power: Power,
+    /// The ratings of the sites whose batteries may deliver a power that `metered_power` lacks.
+    pub unmetered_rating: Power,
     /// The magnitude that the sites can sustain for `sustained_period`.
     pub sustainable_power: Power,
     /// The part of it from the sites that last that long at full power. It has no privacy noise.

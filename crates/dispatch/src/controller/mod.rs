@@ -16,10 +16,12 @@ use crate::mean::MeanEstimate;
 use crate::offer::*;
 use crate::schedule::{Lease, Schedule};
 use crate::slew::SlewBudget;
+use crate::sustain::SustainBasis;
 use crate::timing::LeaseTiming;
 use crate::tracker::CurveTracker;
 use curve::{remove_mean_weight, write_balance_lanes};
 use nexbridge_types::battery::LearnedLimits;
+use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{BatteryReading, Energy, GatewaySet, Instant, Nameplate, Power};
 use retirement::Retirement;
 use std::time::Duration;
@@ -59,8 +61,8 @@ pub struct Controller {
     active_at: Instant,
     is_delivering: bool,
     status_noise: StatusNoise,
-    /// Of a charge and of a discharge, as the `sustain` module defines them.
-    end_levels: [f64; 2],
+    /// By `SustainedPeriod`, once the site has heard a result for it.
+    sustain_bases: [Option<SustainBasis>; SustainedPeriod::ALL.len()],
 }
 
 /// What a site knows about the epoch for which it builds an offer.
@@ -102,7 +104,7 @@ impl Controller {
             active_at: Instant::default(),
             is_delivering: true,
             status_noise: StatusNoise::default(),
-            end_levels: [0.0; 2],
+            sustain_bases: Default::default(),
         }
     }
 

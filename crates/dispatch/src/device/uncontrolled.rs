@@ -41,6 +41,15 @@ impl Device {
             && (self.idle_since).is_some_and(|time| now - time >= IDLE_CONFIRMATION_TIME)
     }
 
+    /// Whether the battery may deliver a power that no reading shows. An owner may switch off a drained, idle one.
+    pub(crate) fn is_unmetered(&self, now: Instant) -> bool {
+        let was_idle = !self.is_power_stale()
+            && self.reading.is_some_and(|(_, reading)| {
+                !reading.is_under_local_control && self.is_idle_reading(&reading)
+            });
+        self.get_fresh_reading(now).is_none() && !(self.is_drained && was_idle)
+    }
+
     pub(super) fn is_idle_reading(&self, reading: &BatteryReading) -> bool {
         let max_power = (MAX_STANDBY_SHARE * get_rating(&self.nameplate))
             .max(self.estimator.get_margin() + self.estimator.invert_power(0.0).abs());

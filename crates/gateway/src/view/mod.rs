@@ -205,6 +205,7 @@ impl FleetView {
             self.sustainable_powers[period as usize] =
                 Some((discount_sustainable_power(&report, &self.parameters), now));
         }
+        self.compare_roster(now, &report);
         self.round = Some(Round {
             report,
             received_at: now,
@@ -213,7 +214,6 @@ impl FleetView {
             measured_command,
             expired_at: None,
         });
-        self.compare_roster(now, &report);
     }
 
     /// Returns the changes of site states as events.

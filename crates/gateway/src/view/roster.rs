@@ -41,12 +41,16 @@ pub(super) struct Roster {
     pub watchdog_timeouts: WatchdogTimeouts,
     /// The capacity of the listed sites that are reachable, but not counted as in service.
     pub out_of_service_wh: i64,
+    /// The ratings of the listed sites that are reachable, but have no reading of a battery that may deliver power.
+    pub unmetered_rating_w: i64,
     in_service_sites: Vec<(u32, Nameplate)>,
     uncontrolled: Vec<UncontrolledSite>,
     /// The time of the newest census.
     confirmed_at: FleetTime,
-    /// If a round has contradicted the list since then, its unlisted capacity in Wh, and when that last changed.
-    mismatch: Option<(i64, FleetTime)>,
+    /// Whether a round has contradicted the list since then.
+    pub is_outdated: bool,
+    /// The capacity in Wh that has become unreachable in service since then, and the time of the newest such loss.
+    unlisted_loss: (i64, FleetTime),
 }
 
 impl Roster {
@@ -58,17 +62,13 @@ impl Roster {
     }
 
     pub fn confirm_list(&mut self, time: FleetTime) {
-        (self.confirmed_at, self.mismatch) = (time, None);
+        self.confirmed_at = time;
+        self.is_outdated = false;
+        self.unlisted_loss = Default::default();
     }
 
-    pub fn mark_outdated(&mut self, time: FleetTime, unlisted_wh: i64) {
-        self.mismatch
-            .take_if(|(previous_wh, _)| *previous_wh != unlisted_wh);
-        self.mismatch.get_or_insert((unlisted_wh, time));
-    }
-
-    pub fn is_outdated(&self) -> bool {
-        self.mismatch.is_some()
+    pub fn add_unlisted_loss(&mut self, time: FleetTime, capacity_wh: i64) {
+        self.unlisted_loss = (self.unlisted_loss.0.saturating_add(capacity_wh), time);
     }
 
     /// Sums the ratings of the listed sites whose batteries may deliver unmetered power at `time`.
@@ -86,23 +86,30 @@ impl Roster {
             .sum()
     }
 
-    /// Returns an upper bound of the same for unknown sites that have left service with `capacity_wh` in total.
-    pub fn estimate_unlisted_power(&self, time: FleetTime, capacity_wh: i64) -> i64 {
-        if capacity_wh <= 0 {
-            return 0;
+    /// Returns an upper bound of the same for unlisted, unreachable sites with `capacity_wh` in total, or `None` unless
+    /// all of them were in service when they were lost.
+    pub fn estimate_unlisted_power(
+        &self,
+        time: FleetTime,
+        capacity_wh: i64,
+        is_excluded: impl Fn(NodeId) -> bool,
+    ) -> Option<i64> {
+        let (lost_wh, since) = self.unlisted_loss;
+        if !(1..=lost_wh).contains(&capacity_wh) {
+            return None;
         }
-        let since = self.mismatch.map_or(time, |(_, since)| since);
         let (mut total_w, mut max_w_per_wh) = (0, 0.0_f64);
         for (site_id, nameplate) in &self.in_service_sites {
             if nameplate.capacity.0 <= capacity_wh
-                && time.0 < self.compute_idle_time_ms(*site_id, since)
+                && (time.0 < self.compute_idle_time_ms(*site_id, since)
+                    || is_excluded(NodeId(*site_id)))
             {
                 let rating_w = nameplate.get_rating().0;
                 total_w += rating_w;
                 max_w_per_wh = max_w_per_wh.max(rating_w as f64 / nameplate.capacity.0 as f64);
             }
         }
-        total_w.min((max_w_per_wh * capacity_wh as f64).ceil() as i64)
+        Some(total_w.min((max_w_per_wh * capacity_wh as f64).ceil() as i64))
     }
 
     /// Returns when a battery without writes since `time` is idle. An unknown battery may have no watchdog.
@@ -122,6 +129,7 @@ impl Roster {
         self.uncontrolled.clear();
         self.in_service_sites.clear();
         self.out_of_service_wh = 0;
+        self.unmetered_rating_w = 0;
         let mut outages = Vec::new();
         let mut changes: BTreeMap<(FleetTime, EventKind), Vec<u32>> = BTreeMap::new();
         for member in (manifest.members.iter()).filter(|member| !member.id.is_gateway()) {
@@ -131,7 +139,12 @@ impl Roster {
                 Some(SiteState::InService | SiteState::Draining) => {
                     self.in_service_sites.push((site_id, member.nameplate));
                 }
-                Some(state) if state.is_reachable() => self.out_of_service_wh += capacity_wh,
+                Some(state) if state.is_reachable() => {
+                    self.out_of_service_wh += capacity_wh;
+                    if state.may_deliver_unmetered_power() {
+                        self.unmetered_rating_w += member.nameplate.get_rating().0;
+                    }
+                }
                 _ => {}
             }
             let index = (self.outages).binary_search_by_key(&site_id, |outage| outage.site_id);
@@ -225,7 +238,10 @@ impl Roster {
         let mut counts = BTreeMap::new();
         let mut max_period_ds = 0;
         for (id, details) in (sites.iter()).filter_map(|(id, site)| Some((*id, site.details?))) {
-            let timeout_s = details.watchdog_timeout_s;
+            // A site that has restarted beside a silent battery does not know its watchdog.
+            let timeout_s = (self.watchdog_timeouts.get(&id.0))
+                .filter(|_| !details.has_read_battery)
+                .map_or(details.watchdog_timeout_s, |timeout_s| *timeout_s);
             self.version +=
                 u64::from(self.watchdog_timeouts.insert(id.0, timeout_s) != Some(timeout_s));
             self.releases

@@ -182,27 +182,26 @@ impl FleetView {
         audit: &AuditStatus,
     ) -> Option<i64> {
         let has_unreachable_sites = self.count_unreachable_sites(report) > 0;
-        if has_unreachable_sites {
-            self.find_listed_capacity(report)?;
-        } else if self.is_rounding_error(
-            report,
-            (report.reachable_capacity - report.in_service_capacity).0,
-        ) {
+        let out_of_service_wh = (report.reachable_capacity - report.in_service_capacity).0;
+        if !has_unreachable_sites && self.is_rounding_error(report, out_of_service_wh) {
             return Some(0);
         }
-        self.roster.unreachable?;
+        let (_, listed_wh) = self.roster.unreachable?;
         let time = self.get_fleet_time(now);
-        let unlisted_wh = self.compute_unlisted_capacity(report);
         let is_excluded = |id| {
             audit.verdicts.iter().any(|verdict| {
                 verdict.site == id
                     && matches!(verdict.sanction, Sanction::Named | Sanction::Suspended)
             })
         };
-        Some(
-            (self.roster).compute_uncontrolled_power(time, has_unreachable_sites, is_excluded)
-                + self.roster.estimate_unlisted_power(time, unlisted_wh),
-        )
+        let mut power_w =
+            (self.roster).compute_uncontrolled_power(time, has_unreachable_sites, is_excluded);
+        if has_unreachable_sites && self.find_listed_capacity(report).is_none() {
+            let unlisted_wh = self.compute_unreachable_capacity(report) - listed_wh;
+            power_w += (self.roster).estimate_unlisted_power(time, unlisted_wh, is_excluded)?;
+        }
+        // Only the census tells whether the watchdog of a newly silent battery has expired.
+        Some(power_w + (report.unmetered_rating.0 - self.roster.unmetered_rating_w).max(0))
     }
 
     /// The meters of unreachable sites add no noise.
@@ -223,18 +222,25 @@ impl FleetView {
     }
 
     /// Totals that match again do not confirm the roster, because another site may have taken the first one's state.
+    /// It must precede the storing of `report`.
     pub(super) fn compare_roster(&mut self, now: Instant, report: &RoundReport) {
-        let time = self.get_fleet_time(now);
-        let unlisted_wh = self.compute_unlisted_capacity(report);
-        if self.roster.unreachable.is_some() && !self.matches_roster(report) {
-            self.roster.mark_outdated(time, unlisted_wh);
+        self.roster.is_outdated |=
+            self.roster.unreachable.is_some() && !self.matches_roster(report);
+        let lost_wh = self.round.as_ref().map_or(0, |round| {
+            (round.report.reachable_capacity - report.reachable_capacity)
+                .min(round.report.in_service_capacity - report.in_service_capacity)
+                .0
+        });
+        if lost_wh > 0 {
+            let time = self.get_fleet_time(now);
+            self.roster.add_unlisted_loss(time, lost_wh);
         }
     }
 
     /// Lists at most `limit` outages.
     pub fn build_outage_list(&self, now: Instant, limit: usize) -> OutageList {
         OutageList {
-            is_current: !self.roster.is_outdated()
+            is_current: !self.roster.is_outdated
                 && (self.get_fresh_report(now)).is_some_and(|report| self.matches_roster(report)),
             outage_count: self.roster.outages.len(),
             outages: self.roster.outages.iter().take(limit).cloned().collect(),

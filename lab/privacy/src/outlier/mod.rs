@@ -25,7 +25,7 @@ struct Estimator {
     list_features: fn(&Visit) -> Vec<f64>,
 }
 
-const ESTIMATORS: [Estimator; 8] = {
+const ESTIMATORS: [Estimator; 9] = {
     const fn define(
         name: &'static str,
         time_index: usize,
@@ -53,9 +53,11 @@ const ESTIMATORS: [Estimator; 8] = {
             [&[visit.direction], &visit.power_shares[..]].concat()
         }),
         define("sustainable power", 0, list_sustainable_features),
+        define("status lanes as it leaves", 1, list_status_features),
         define("all of the above", 1, |visit| {
             [
                 &list_sustainable_features(visit),
+                &list_status_features(visit)[1..],
                 &visit.stored_steps[..],
                 &visit.power_shares,
                 &[visit.time_to_band],
@@ -72,6 +74,11 @@ fn list_sustainable_features(visit: &Visit) -> Vec<f64> {
         visit.direction * is_informative,
         visit.sustainable_step,
     ]
+}
+
+fn list_status_features(visit: &Visit) -> Vec<f64> {
+    let steps = visit.status_steps.map(|step| visit.direction * step);
+    [&[visit.direction], &steps[..]].concat()
 }
 
 fn compute_rms(values: impl Iterator<Item = f64>) -> f64 {

@@ -3,7 +3,7 @@
 
 use crate::observer::STORED_ENERGY_LANE;
 use anyhow::Result;
-use nexbridge_dispatch::FleetTotals;
+use nexbridge_dispatch::{FleetTotals, STATUS_LANES};
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::Frame;
 use nexbridge_scenario::{
@@ -40,6 +40,9 @@ pub struct Visit {
     pub time_to_band: f64,
     /// From the energy that the site can deliver or absorb in an hour, whichever is less.
     pub sustainable_step: f64,
+    /// The steps of `STATUS_LANES` in that period when the site leaves, as shares of its rating. Unlike those of its
+    /// arrival, they depend on the earlier totals.
+    pub status_steps: [f64; STATUS_LANES.len()],
     /// The error of the step of available power, as an estimate of the site's limit.
     pub limit_error_w: f64,
 }
@@ -117,6 +120,16 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
         &Vec::from_iter(before.iter().copied().filter(has_period)),
         |sample| sample.report.sustainable_power.0 as f64,
     )?;
+    let [settled, left] = [present.clone(), after].map(|mut samples| {
+        samples.retain(has_period);
+        samples
+    });
+    let status_steps = STATUS_LANES.map(|lane| {
+        let step = (left.first()).and_then(|sample| {
+            measure_step(sample, settled.get(1..)?, |sample| sample.decode_lane(lane))
+        });
+        -step.unwrap_or(0.0) / rating_w
+    });
     let headroom_percent = 50.0 - direction * (mean_percent - 50.0);
     Some(Visit {
         capacity_wh: nameplate.capacity.0,
@@ -137,6 +150,7 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
         } else {
             0.0
         },
+        status_steps,
         limit_error_w: measure_change(&|sample| sample.report.available_discharge.0 as f64)
             - rating_w,
     })
@@ -271,6 +285,11 @@ mod tests {
                 );
             }
             assert_eq!(visit.direction, distance.signum());
+            let final_rating_step = visit.status_steps[1];
+            assert!(
+                (final_rating_step - 1.0).abs() < 0.01,
+                "{final_rating_step}"
+            );
             assert!(
                 visit.limit_error_w.abs() < 100.0,
                 "{} W",

@@ -14,7 +14,7 @@ use nexbridge_dispatch::{
     Controller, FleetTotals, LANE_COUNT, LaneUnit, Lease, LeaseTiming, Offer, OfferRequest,
 };
 use nexbridge_types::service::SustainedPeriod;
-use nexbridge_types::{GatewaySet, Instant, Power};
+use nexbridge_types::{Energy, FleetParameters, GatewaySet, Instant, Power};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
@@ -83,6 +83,7 @@ struct EpochResult {
 }
 
 pub struct Fleet {
+    parameters: FleetParameters,
     pub timing: MeshTiming,
     pub measurement: Measurement,
     pub totals: FleetTotals,
@@ -113,7 +114,14 @@ impl Fleet {
             .iter()
             .map(|site| BatteryModel::new(site.battery))
             .collect();
+        let nameplates = || parameters.iter().map(|site| site.battery.nameplate);
         let mut fleet = Self {
+            parameters: FleetParameters {
+                site_count: parameters.len() as u32,
+                total_capacity: Energy(nameplates().map(|nameplate| nameplate.capacity.0).sum()),
+                total_rating: Power(nameplates().map(|nameplate| nameplate.get_rating().0).sum()),
+                ..FleetParameters::default()
+            },
             timing,
             measurement: Measurement::new(parameters),
             totals: FleetTotals {
@@ -161,7 +169,7 @@ impl Fleet {
                 self.run_timers(index, now);
                 let site = &mut self.sites[index];
                 match event {
-                    Event::Wave => site.handle_wave(now, result, &mut sum),
+                    Event::Wave => site.handle_wave(now, result, &mut sum, &self.parameters),
                     _ if !site.is_running => {}
                     Event::Poll => self.poll_battery(index, now),
                     Event::Setpoint(power) => {
@@ -285,7 +293,13 @@ impl Fleet {
 
 impl Site {
     /// Adopts `result`, and adds the site's next offer to `sum`.
-    fn handle_wave(&mut self, now: Instant, result: Option<EpochResult>, sum: &mut FleetTotals) {
+    fn handle_wave(
+        &mut self,
+        now: Instant,
+        result: Option<EpochResult>,
+        sum: &mut FleetTotals,
+        parameters: &FleetParameters,
+    ) {
         let error_us = (self.wave_phase * START_TIME_DEVIATION_S * 1e6) as i64;
         let wave_start_us = now.0 - now.0 % EPOCH_PERIOD.as_micros() as u64;
         let announced_at = Instant(wave_start_us.saturating_add_signed(error_us));
@@ -330,7 +344,13 @@ impl Site {
         } else {
             Offer::EMPTY
         };
-        (self.controller).write_status_lanes(now, &mut offer, sum.unit, STATUS_PERIOD.into(), 1);
+        (self.controller).write_status_lanes(
+            now,
+            &mut offer,
+            sum.unit,
+            STATUS_PERIOD.into(),
+            parameters,
+        );
         for (total, lane) in sum.lanes.iter_mut().zip(offer.lanes) {
             *total = total.wrapping_add(lane);
         }

@@ -10,6 +10,7 @@ fn build_report(id: NodeId, state: SiteState) -> SiteReport {
         version: nexbridge_membership::SoftwareVersion([1, if id.0 == 2 { 9 } else { 10 }, 0]),
         watchdog_timeout_s: [None, Some(60), Some(2)][id.0 as usize],
         refresh_period_ds: [0, 30, 2][id.0 as usize],
+        has_read_battery: true,
     });
     SiteReport {
         state,

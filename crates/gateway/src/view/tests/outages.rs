@@ -31,6 +31,7 @@ fn deliver_round(view: &mut FleetView, time_s: u64, state: SiteState) -> Status 
         holds_command: true,
         gateways: view.parameters.gateways,
         site_count,
+        unmetered_rating: Power(get_rating_w() * i64::from(state == Unmetered)),
         reachable_capacity: Energy(SITE_CAPACITY_WH * i64::from(site_count)),
         in_service_capacity: Energy(SITE_CAPACITY_WH * (3 + i64::from(state == InService))),
         ..RoundReport::default()
@@ -40,15 +41,17 @@ fn deliver_round(view: &mut FleetView, time_s: u64, state: SiteState) -> Status 
 }
 
 fn deliver_census(view: &mut FleetView, time_s: u64, state: SiteState, since_s: u32) -> Status {
-    let details = SiteDetails {
+    let build_details = |state| SiteDetails {
         levels: nexbridge_types::SUPPORTED_LEVELS,
         version: SoftwareVersion::get_current(),
-        watchdog_timeout_s: Some(WATCHDOG_TIMEOUT_S),
+        // A site without a reading stands for one that has restarted since its last.
+        watchdog_timeout_s: (state != Unmetered).then_some(WATCHDOG_TIMEOUT_S),
         refresh_period_ds: 0,
+        has_read_battery: state != Unmetered,
     };
     let reports = [state, InService, InService, InService].map(|state| SiteReport {
         state,
-        details: state.is_reachable().then_some(details),
+        details: state.is_reachable().then(|| build_details(state)),
         since_s,
     });
     let result = CensusResult {
@@ -218,4 +221,29 @@ fn meter_of_an_unreachable_site_excuses_no_shortfall() {
     }
     let status = view.build_status(Instant(13_000_000));
     assert!(status.is_shortfall_persistent);
+}
+
+#[test]
+fn unlisted_site_is_uncontrolled_only_without_a_reading() {
+    let mut view = start_view();
+    deliver_census(&mut view, 0, InService, 0);
+    assert_eq!(deliver_round(&mut view, 1, Drained).uncontrolled_w, Some(0));
+    // It may be switched off before the census.
+    assert_eq!(
+        deliver_round(&mut view, 2, OfflineDrained).uncontrolled_w,
+        None
+    );
+    deliver_census(&mut view, 3, OutOfService, 0);
+    let status = deliver_round(&mut view, 4, Unmetered);
+    assert_eq!(status.uncontrolled_w, Some(get_rating_w()));
+}
+
+#[test]
+fn lost_site_is_uncontrolled_before_it_is_listed() {
+    let mut view = start_view();
+    deliver_census(&mut view, 0, InService, 0);
+    for (time_s, expected_w) in [(1, get_rating_w()), (60, get_rating_w()), (61, 0)] {
+        let status = deliver_round(&mut view, time_s, Offline);
+        assert_eq!(status.uncontrolled_w, Some(expected_w), "at {time_s} s");
+    }
 }
