@@ -19,6 +19,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Fleets of fast and slow inverters](fast-sites-cover.md)
 - [Shortfall, sustainable and circulating power](status-lanes.md)
 - [The end level of the sustainable power](sustainable-power.md)
+- [Refilling the history from the other gateways](history-refill.md)
 - [Summing metered power from readings that are not simultaneous](status-metered-power.md)
 - [A census by echo, with a digest in the steady state](membership-census.md)
 

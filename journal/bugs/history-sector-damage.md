@@ -1,10 +1,9 @@
-# Open: a damaged sector within a page of the history raises no warning
+# A damaged sector within a page of the history raised no warning
 
 **Found by** a model tester, on real processes. An export succeeded without 18 to 237 of 9,003 rows.
 
 **Cause.** SQLite checks a page's structure, but not its cells.
 
-**Why it is open.** A checksum per row would not show a row that is gone. One per page needs SQLite's checksum extension, which the bundled library lacks,
-and a rewrite of every stored file. No fix was built. Settlement does not use the history, and a second without a row appears as a gap.
+**Fix.** [A digest per hour, and a refill from the other gateways](../history-refill.md).
 
-**Test.** `known_issue_damaged_sector_within_a_page_raises_the_warning`, an expected failure.
+**Test.** `other_gateways_refill_what_a_damaged_sector_has_cost`.

@@ -2,6 +2,7 @@
 
 use crate::harness::{TestFleet, assert_contains, wait_until};
 use nexbridge_api::{OutageList, Status};
+use std::fs;
 
 fn fetch_gateway_status(fleet: &TestFleet, index: u16) -> Option<Status> {
     let port = fleet.first_port + index;
@@ -59,4 +60,32 @@ fn drain_of_a_healthy_site_leaves_no_uncontrolled_power() {
             status.out_of_service_capacity_wh > Some(0) && outages.is_current
         });
     });
+}
+
+#[test]
+fn gateway_without_its_history_gets_it_from_the_others() {
+    let fleet = TestFleet::create(6, "");
+    fleet.run("fleet up");
+    fleet.run("setpoint 3MW --once");
+    let url = format!("--url http://127.0.0.1:{}", fleet.first_port);
+    let has_rows = || {
+        let tables = [
+            ("power", "Z,3000000,"),
+            ("commands", ",3000000,"),
+            ("events", "Setpoint 3 MW"),
+        ];
+        (tables.iter())
+            .all(|(table, part)| fleet.run(&format!("history {table} {url}")).contains(part))
+    };
+    wait_until("g0 has stored the setpoint", has_rows);
+    // A gateway that restarts within a second of its newest row stores that second itself.
+    wait_until("the setpoint has lasted three seconds", || {
+        fleet.run("history power").matches("Z,3000000,").count() >= 3
+    });
+    // The gateways would otherwise restore the setpoint, and store it again.
+    fleet.run("stop");
+    fleet.run("fleet down");
+    fs::remove_file(fleet.get_path("fleet/data/g0/history.sqlite")).unwrap();
+    fleet.run("fleet up");
+    wait_until("g0 has the rows again", has_rows);
 }

@@ -41,6 +41,8 @@ pub enum Channel {
     /// The gateways' replicated log.
     Log,
     Audit,
+    /// Between gateways, to refill a damaged history.
+    History,
     /// That of a later release. A node discards its messages.
     Unknown(u8),
 }
@@ -55,6 +57,7 @@ impl Channel {
         Self::Pool,
         Self::Log,
         Self::Audit,
+        Self::History,
     ];
 
     /// Whether a link carries it only if both ends support the fleet's protocol level. A level may change the

@@ -158,7 +158,12 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         "gateway {id} serves its API and dashboard at {}",
         listener.url
     );
-    let writer = writer::Writer::new(&state);
+    let (refill_sender, refill_outputs) = mpsc::channel();
+    runtime.add_service(Box::new(history::RefillService {
+        storage_requests: state.storage_requests.clone(),
+        outputs: refill_outputs,
+    }));
+    let writer = writer::Writer::new(&state, refill_sender);
     let stops = state.stop.get_summary();
     // Without orders the file is lost, and the neighbors will tell whether the recorded stop has ended.
     if *stops != StopSummary::default() {

@@ -1,11 +1,11 @@
 //! The storage threads, which make every write, so that no request waits for the disk.
 
-use super::history::{HistoryWriter, Record};
+use super::history::{Envelope, HistoryWriter, Record, RefillExchange};
 use super::state::{GatewayState, StorageRequest};
 use anyhow::Result;
 use nexbridge_commands::Watermark;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, sync_channel};
 
 /// While writes fail or a repair runs, records wait in memory: those of about an hour.
 const MAX_PENDING_RECORD_COUNT: usize = 8_000;
@@ -22,7 +22,7 @@ pub(super) struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     /// Creates the history, so that it can be read. `process_requests` reports a failure.
-    pub fn new(state: &'a GatewayState) -> Self {
+    pub fn new(state: &'a GatewayState, refill_outputs: Sender<Envelope>) -> Self {
         Self {
             state_writer: StateWriter {
                 state,
@@ -33,6 +33,10 @@ impl<'a> Writer<'a> {
                 state,
                 history: open_history(state).ok(),
                 pending_records: Vec::new(),
+                refill: RefillExchange::default(),
+                refill_outputs,
+                refill_error: None,
+                verified_since_ms: None,
             },
         }
     }
@@ -126,6 +130,11 @@ struct RecordWriter<'a> {
     state: &'a GatewayState,
     history: Option<HistoryWriter>,
     pending_records: Vec<Record>,
+    refill: RefillExchange,
+    refill_outputs: Sender<Envelope>,
+    refill_error: Option<String>,
+    /// The hour that the cyclic search for damage has reached.
+    verified_since_ms: Option<i64>,
 }
 
 impl RecordWriter<'_> {
@@ -141,8 +150,38 @@ impl RecordWriter<'_> {
             None => self.history.insert(open_history(self.state)?),
         };
         history.append_records(&self.pending_records)?;
-        self.pending_records.clear();
         (self.state.unstored_since_us).store(u64::MAX, Ordering::Relaxed);
+        let outcome = self.maintain_history();
+        log_new_error(outcome, &mut self.refill_error);
+        Ok(())
+    }
+
+    /// Takes the stored records, and handles the refill's messages among them. A status also verifies one hour, which
+    /// covers 400 days in 80 minutes, and may request a page.
+    fn maintain_history(&mut self) -> Result<()> {
+        let writer = self.history.as_mut().expect("the records are stored");
+        let mut newest_status = None;
+        let send_message = |envelope: Option<Envelope>| {
+            if let Some(envelope) = envelope {
+                // Sending fails only once the node has stopped.
+                drop(self.refill_outputs.send(envelope));
+                self.state.node.wake();
+            }
+        };
+        for record in std::mem::take(&mut self.pending_records) {
+            match record {
+                Record::RefillMessage(envelope) => {
+                    send_message(self.refill.handle_message(writer, envelope)?);
+                }
+                Record::Status(status) => newest_status = Some(status),
+                _ => {}
+            }
+        }
+        if let Some(status) = newest_status {
+            send_message(self.refill.poll_request(writer, &status)?);
+            self.verified_since_ms =
+                writer.verify_previous_hour(self.verified_since_ms.unwrap_or(i64::MAX))?;
+        }
         Ok(())
     }
 }

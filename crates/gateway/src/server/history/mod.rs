@@ -1,18 +1,29 @@
 //! The gateway's history in SQLite: power once a second, commands, events and hourly scores.
 //! See `journal/gateway-history.md`.
 
-mod pages;
+mod database;
+mod digests;
+mod exchange;
+mod refill;
 mod repair;
 pub(super) mod routes;
+mod schema;
 mod scores;
+mod service;
+
+pub(super) use exchange::{Envelope, RefillExchange};
+pub(super) use service::RefillService;
 
 use anyhow::{Context, Result};
+use database::open_database;
+use digests::verify_hours;
 use nexbridge_api::{
     Event, EventKind, HistoryTable, HourlyScore, PowerSample, Status, get_variant_name,
 };
 use repair::{RepairState, is_caused_by_corruption, repair_history};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, params};
+use schema::{COMMANDS, EVENTS, HOUR_MS, POWER, SCORES, TABLES, Table};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,8 +32,6 @@ use std::time::Duration;
 const FILE_NAME: &str = "history.sqlite";
 /// The logs of release 0.1.0, oldest first.
 const LEGACY_EVENT_FILE_NAMES: [&str; 2] = ["events.1.jsonl", "events.jsonl"];
-const TABLE_NAMES: [&str; 4] = ["power", "scores", "events", "commands"];
-const HOUR_MS: u64 = 3_600_000;
 /// No 13 months have more than 397 days.
 const RETENTION_MS: u64 = 400 * 24 * HOUR_MS;
 /// Per table and call. It bounds the pause, and the damage of a clock that jumps years ahead.
@@ -30,40 +39,6 @@ const MAX_DELETED_ROW_COUNT: u32 = 4;
 const EXPORT_PAGE_ROW_COUNT: usize = 2_000;
 /// An export waits this long for a repair. Its client waits 30 s for data.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// Every table of `TABLE_NAMES` has an indexed `time_ms` and a rowid, which orders the rows of one millisecond.
-/// `secure_delete` erases free pages, in which a repair would otherwise find deleted rows.
-const SCHEMA: &str = "
-    PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = FULL;
-    PRAGMA secure_delete = ON;
-    CREATE TABLE IF NOT EXISTS power (
-        time_ms INTEGER PRIMARY KEY, commanded_w INTEGER NOT NULL, delivered_w INTEGER,
-        shortfall_w INTEGER, circulating_w INTEGER, unreachable_site_count INTEGER);
-    CREATE TABLE IF NOT EXISTS scores (
-        time_ms INTEGER PRIMARY KEY, commanded_j INTEGER NOT NULL, deviation_j INTEGER NOT NULL,
-        recorded_s INTEGER NOT NULL, unmeasured_s INTEGER NOT NULL);
-    CREATE TABLE IF NOT EXISTS events (
-        time_ms INTEGER NOT NULL, kind TEXT NOT NULL, message TEXT NOT NULL, site_ids TEXT NOT NULL);
-    CREATE INDEX IF NOT EXISTS events_by_time ON events (time_ms);
-    CREATE INDEX IF NOT EXISTS events_without_setpoints ON events (time_ms)
-        WHERE kind != 'setpoint_changed';
-    CREATE TABLE IF NOT EXISTS commands (
-        time_ms INTEGER NOT NULL, sequence INTEGER NOT NULL, kind TEXT NOT NULL, power_w INTEGER,
-        operator_key BLOB NOT NULL, source TEXT NOT NULL, outcome TEXT NOT NULL);
-    CREATE INDEX IF NOT EXISTS commands_by_time ON commands (time_ms);
-    CREATE TABLE IF NOT EXISTS scored_gap (end_ms INTEGER NOT NULL);
-    CREATE VIEW IF NOT EXISTS hourly_scores AS SELECT
-        time_ms, time_ms AS rowid,
-        round(max(0, 1 - 1.0 * deviation_j / nullif(commanded_j, 0)), 4) AS score,
-        commanded_j / 3600 AS commanded_wh, deviation_j / 3600 AS deviation_wh, recorded_s, unmeasured_s
-        FROM scores;
-";
-/// They follow `SCHEMA`. A file's `user_version` counts those that it has; release 0.2.0 has the first.
-const MIGRATIONS: [&str; 2] = [
-    "ALTER TABLE power ADD COLUMN min_age_ms INTEGER; ALTER TABLE power ADD COLUMN max_age_ms INTEGER;",
-    "ALTER TABLE power ADD COLUMN is_command_known INTEGER;",
-];
 
 #[derive(Clone, Debug)]
 pub(super) struct CommandRecord {
@@ -83,18 +58,8 @@ pub(super) enum Record {
     Status(Box<Status>),
     Command(CommandRecord),
     Event(Event),
-}
-
-fn open_database(path: &Path) -> rusqlite::Result<Connection> {
-    let connection = Connection::open(path)?;
-    connection.execute_batch(SCHEMA)?;
-    let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-    for (new_version, migration) in (1..).zip(MIGRATIONS).skip(version as usize) {
-        connection.execute_batch(&format!(
-            "BEGIN; {migration} PRAGMA user_version = {new_version}; COMMIT;"
-        ))?;
-    }
-    Ok(connection)
+    /// For `RefillExchange`. It is not stored.
+    RefillMessage(Envelope),
 }
 
 pub(super) struct HistoryWriter {
@@ -152,6 +117,17 @@ impl HistoryWriter {
         }
     }
 
+    /// Like a reader, it requests a repair if it meets damage.
+    fn run_query<T>(&mut self, query: impl Fn(&Connection) -> Result<T>) -> Result<T> {
+        let repair_state = self.repair_state.clone();
+        repair_state.run_read(|| self.run_operation(|connection| query(connection)))
+    }
+
+    /// Verifies the newest hour that starts before `end_ms`, and returns its start.
+    pub fn verify_previous_hour(&mut self, end_ms: i64) -> Result<Option<i64>> {
+        self.run_query(|connection| digests::verify_previous_hour(connection, end_ms))
+    }
+
     /// Stores all of `records` or none.
     pub fn append_records(&mut self, records: &[Record]) -> Result<()> {
         let count = self.unreachable_site_count;
@@ -197,6 +173,7 @@ fn insert_records(
             }
             Record::Command(command) => insert_command(&transaction, command)?,
             Record::Event(event) => insert_event(&transaction, event)?,
+            Record::RefillMessage(_) => {}
         }
     }
     transaction.commit().context("cannot store the history")?;
@@ -222,6 +199,7 @@ fn insert_status(connection: &Connection, status: &Status, is_command_known: boo
             .and(age_s)
             .map(|age_s| (age_s * 1e3).round() as i64)
     });
+    refill::end_open_gaps(connection, time_ms)?;
     if shortfall_w.is_some() {
         delete_future_rows(connection, time_ms)?;
     }
@@ -251,7 +229,7 @@ fn insert_status(connection: &Connection, status: &Status, is_command_known: boo
         return Ok(());
     }
     scores::add_missed_commands(connection, time_ms)?;
-    for table in TABLE_NAMES {
+    for Table { name: table, .. } in TABLES {
         let mut delete = connection.prepare_cached(&format!(
             "DELETE FROM {table} WHERE rowid IN
                 (SELECT rowid FROM {table} WHERE time_ms < ? LIMIT {MAX_DELETED_ROW_COUNT})"
@@ -327,7 +305,10 @@ impl HistoryReader {
         self.repair_state.run_read(|| {
             let flags = OpenFlags::SQLITE_OPEN_READ_ONLY;
             let connection = Connection::open_with_flags(&self.path, flags);
-            query(&connection.context("cannot open the history")?)
+            let mut connection = connection.context("cannot open the history")?;
+            digests::register_hash_function(&connection)?;
+            // The rows and their digests must be of one commit.
+            query(&*connection.transaction()?)
         })
     }
 
@@ -381,6 +362,7 @@ impl HistoryReader {
                     FROM power WHERE time_ms >= ?1 AND time_ms < ?2 GROUP BY 1)) ORDER BY 1",
         )?;
         let values = [range_ms.start, range_ms.end, step_ms].map(|value| value as i64);
+        verify_hours(connection, POWER, values[0]..=values[1])?;
         let rows = query.query_map(values, |row| {
             Ok(PowerSample {
                 time_ms: row.get::<_, i64>(0)? as u64,
@@ -409,7 +391,10 @@ impl HistoryReader {
                 unmeasured_s: row.get("unmeasured_s")?,
             })
         })?;
-        Ok(rows.collect::<Result<_, _>>()?)
+        let scores: Vec<_> = rows.collect::<Result<_, _>>()?;
+        let start_ms = scores.first().map_or(0, |score| score.time_ms as i64);
+        verify_hours(connection, SCORES, start_ms..=i64::MAX)?;
+        Ok(scores)
 })
     }
 
@@ -441,17 +426,20 @@ impl HistoryReader {
         range_ms: &Range<i64>,
         cursor: Option<ExportCursor>,
     ) -> Result<(Vec<u8>, Option<ExportCursor>)> {
-        let (source, columns) = match table {
+        let (stored_table, source, columns) = match table {
             HistoryTable::Power => (
+                POWER,
                 "power",
                 "commanded_w,delivered_w,shortfall_w,circulating_w,unreachable_site_count,min_age_ms,max_age_ms,is_command_known",
             ),
             HistoryTable::Commands => (
+                COMMANDS,
                 "commands",
                 "sequence,kind,power_w,operator_key,source,outcome",
             ),
-            HistoryTable::Events => ("events", "kind,message,site_ids"),
+            HistoryTable::Events => (EVENTS, "events", "kind,message,site_ids"),
             HistoryTable::Scores => (
+                SCORES,
                 "hourly_scores",
                 "score,commanded_wh,deviation_wh,recorded_s,unmeasured_s",
             ),
@@ -489,6 +477,12 @@ impl HistoryReader {
             row_count += 1;
         }
         let next = (row_count == EXPORT_PAGE_ROW_COUNT).then_some(position);
+        // The previous page has verified the hour of its last row.
+        let first_ms = cursor.map_or(start_ms, |cursor| {
+            cursor.0 - cursor.0 % HOUR_MS as i64 + HOUR_MS as i64
+        });
+        let last_ms = next.map_or(range_ms.end.saturating_sub(1), |next| next.0);
+        verify_hours(connection, stored_table, first_ms..=last_ms)?;
         Ok((writer.into_inner()?, next))
     }
 }

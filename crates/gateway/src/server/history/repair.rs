@@ -1,11 +1,12 @@
-//! Replaces a damaged history with a copy of its readable rows.
+//! Replaces a damaged history with a copy of its intact hours. The other gateways then supply the rest.
 
-use super::pages::{PageFile, Row};
-use super::{TABLE_NAMES, open_database, scores};
+use super::database::open_database;
+use super::digests::DigestMismatch;
+use super::schema::{HOUR_MS, TABLES, Table};
+use super::{refill, scores};
 use anyhow::Result;
 use rusqlite::types::Value;
 use rusqlite::{Connection, ErrorCode, params_from_iter};
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::{Condvar, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
@@ -65,15 +66,19 @@ impl RepairState {
     }
 }
 
+/// Damage within a page can give a value another type.
 fn is_corruption(error: &rusqlite::Error) -> bool {
     matches!(
         error.sqlite_error_code(),
         Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt)
+    ) || matches!(
+        error,
+        rusqlite::Error::InvalidColumnType(..) | rusqlite::Error::Utf8Error(..)
     )
 }
 
 pub(super) fn is_caused_by_corruption(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(is_corruption)
+    error.is::<DigestMismatch>() || error.downcast_ref().is_some_and(is_corruption)
 }
 
 /// Keeps the damaged file under another name. An interrupted call leaves it at `path` too.
@@ -84,7 +89,7 @@ pub(super) fn repair_history(path: &Path, state: &RepairState, is_writable: bool
     let time_ms = nexbridge_node::read_wall_clock(None).0;
     let damaged_path = path.with_extension(format!("damaged-{time_ms}"));
     let copy_path = path.with_extension("copy");
-    log::error!("{} is damaged; copying its readable rows", path.display());
+    log::error!("{} is damaged; copying its intact hours", path.display());
     let mut remaining_damage = Damage::None;
     if let Err(error) = copy_tables(path, &copy_path) {
         remaining_damage = Damage::Unrepaired;
@@ -122,104 +127,78 @@ fn copy_tables(path: &Path, copy_path: &Path) -> Result<()> {
     let mut copy = open_database(copy_path)?;
     // The write-ahead log would need the copy's space a second time.
     copy.pragma_update(None, "journal_mode", "DELETE")?;
-    // Closing any descriptor of the file releases SQLite's locks on it, so `pages` outlives `source`.
-    let pages = PageFile::open(path)?;
     let source = Connection::open(path)?;
     // SQLite otherwise refuses every page of a truncated file.
     source.pragma_update(None, "writable_schema", true)?;
-    let first_rows = pages.list_leaves().filter_map(|mut rows| rows.next());
-    let first_row_ids = first_rows.map(|row| row.id).chain([0]).collect();
     let transaction = copy.transaction()?;
-    for table in TABLE_NAMES {
-        copy_table(&source, &transaction, table, &first_row_ids)?;
-    }
-    for rows in pages.list_leaves() {
-        copy_unreachable_leaf(&transaction, rows)?;
+    for table in TABLES {
+        copy_table(&source, &transaction, table)?;
     }
     scores::reconcile_with_power(&transaction)?;
+    refill::record_gaps(&transaction)?;
     Ok(transaction.commit()?)
 }
 
-/// Copies what SQL reaches, which includes the write-ahead log. After a damaged page, it continues at the next of
-/// `first_row_ids`.
-fn copy_table(
-    source: &Connection,
-    copy: &Connection,
-    table: &str,
-    first_row_ids: &BTreeSet<i64>,
-) -> Result<()> {
-    let query = format!("SELECT rowid, * FROM {table} WHERE rowid >= ? ORDER BY rowid");
-    // The header or the schema is damaged.
-    let Ok(mut select) = source.prepare(&query) else {
-        return Ok(());
-    };
-    let column_count = select.column_count();
-    let mut insert = copy.prepare(&format!(
-        "INSERT OR IGNORE INTO {table} (rowid, {}) VALUES ({})",
-        Vec::from_iter(select.column_names().skip(1)).join(", "),
-        vec!["?"; column_count].join(", ")
+/// Copies the hours of `table` that match their digests. Those without a readable digest are copied as far as they can be read.
+fn copy_table(source: &Connection, copy: &Connection, table: Table) -> Result<()> {
+    let digests = read_digests(source, table).unwrap_or_default();
+    // A scan needs no index, but ends at the first damaged page.
+    if !copy_rows(source, copy, table, "true")? {
+        for (hour_ms, _) in &digests {
+            let condition = format!("time_ms >= {hour_ms} AND time_ms < {hour_ms} + {HOUR_MS}");
+            copy_rows(source, copy, table, &condition)?;
+        }
+    }
+    let mut delete = copy.prepare(&format!(
+        "DELETE FROM {} WHERE time_ms >= ?2 AND time_ms < ?2 + {HOUR_MS}
+            AND ?3 != (SELECT digest FROM digests WHERE table_name = ?1 AND hour_ms = ?2)",
+        table.name
     ))?;
-    let mut last_row_id = -1;
-    for &first_row_id in first_row_ids {
-        if first_row_id <= last_row_id {
-            continue;
-        }
-        let mut rows = select.query([first_row_id])?;
-        loop {
-            let row = match rows.next() {
-                Ok(Some(row)) => row,
-                Ok(None) => return Ok(()),
-                Err(error) if is_corruption(&error) => break,
-                Err(error) => return Err(error.into()),
-            };
-            last_row_id = row.get(0)?;
-            let values = (0..column_count).map(|index| row.get::<_, Value>(index));
-            // Damage can leave a text that is not UTF-8.
-            if let Ok(values) = values.collect::<Result<Vec<_>, _>>() {
-                insert.execute(params_from_iter(values))?;
-            }
-        }
+    for (hour_ms, digest) in digests {
+        delete.execute((table.name, hour_ms, digest))?;
     }
     Ok(())
 }
 
-/// Copies the `rows` of one leaf page, unless `copy_table` has reached it. A leaf does not name its table, but the
-/// tables' column types differ.
-fn copy_unreachable_leaf(copy: &Connection, rows: impl Iterator<Item = Row>) -> Result<()> {
-    use Value::{Blob, Integer, Null, Text};
-    for Row { id, mut values } in rows {
-        let (target, column_count) = match values[..] {
-            [Null, Integer(_), Integer(_), Integer(_), Integer(_)] => ("scores", 5),
-            [Null, Integer(_), _, _, _, _, ..] => ("power", 9),
-            [Integer(_), Text(_), Text(_), Text(_)] => {
-                ("events (rowid, time_ms, kind, message, site_ids)", 5)
-            }
-            [
-                Integer(_),
-                Integer(_),
-                Text(_),
-                _,
-                Blob(_),
-                Text(_),
-                Text(_),
-            ] => (
-                "commands (rowid, time_ms, sequence, kind, power_w, operator_key, source, outcome)",
-                8,
-            ),
-            _ => continue,
+/// Returns the hours of `table` with their digests, up to the first that is damaged.
+fn read_digests(source: &Connection, table: Table) -> rusqlite::Result<Vec<(i64, i64)>> {
+    let mut select = source.prepare("SELECT hour_ms, digest FROM digests WHERE table_name = ?")?;
+    let digests = select.query_map([table.name], |row| row.try_into())?;
+    Ok(digests.map_while(Result::ok).collect())
+}
+
+/// Copies the rows that satisfy the SQL `condition`, with their rowids. Returns false if damage has ended the query.
+fn copy_rows(
+    source: &Connection,
+    copy: &Connection,
+    Table { name, .. }: Table,
+    condition: &str,
+) -> Result<bool> {
+    // The header or the schema may be damaged.
+    let Ok(mut select) = source.prepare(&format!("SELECT rowid, * FROM {name} WHERE {condition}"))
+    else {
+        return Ok(false);
+    };
+    let column_count = select.column_count();
+    let mut insert = copy.prepare_cached(&format!(
+        "INSERT OR IGNORE INTO {name} (rowid, {}) VALUES ({})",
+        Vec::from_iter(select.column_names().skip(1)).join(", "),
+        vec!["?"; column_count].join(", ")
+    ))?;
+    let mut rows = select.query([])?;
+    loop {
+        let row = match rows.next() {
+            Ok(Some(row)) => row,
+            Ok(None) => return Ok(true),
+            Err(error) if is_corruption(&error) => return Ok(false),
+            Err(error) => return Err(error.into()),
         };
-        match values[0] {
-            Null => values[0] = Integer(id),
-            _ => values.insert(0, Integer(id)),
-        }
-        values.resize(column_count, Null);
-        let mut insert = copy.prepare_cached(&format!(
-            "INSERT OR IGNORE INTO {target} VALUES ({})",
-            vec!["?"; column_count].join(", ")
-        ))?;
-        if insert.execute(params_from_iter(values))? == 0 {
-            break;
+        let values = (0..column_count).map(|index| row.get::<_, Value>(index));
+        // A zeroed row has the rowid 0, and other damage can leave a text that is not UTF-8.
+        if let Ok(values) = values.collect::<Result<Vec<_>, _>>()
+            && matches!(values[..], [Value::Integer(1..), Value::Integer(_), ..])
+        {
+            insert.execute(params_from_iter(values))?;
         }
     }
-    Ok(())
 }

@@ -1,6 +1,7 @@
 //! The hourly sums from which the scores follow.
 
-use super::{HOUR_MS, RETENTION_MS};
+use super::RETENTION_MS;
+use super::schema::HOUR_MS;
 use anyhow::Result;
 use rusqlite::{Connection, OptionalExtension, params};
 use std::ops::Range;
@@ -8,6 +9,10 @@ use std::ops::Range;
 const UPSERT: &str = "INSERT INTO scores VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE SET
     commanded_j = commanded_j + ?2, deviation_j = deviation_j + ?3,
     recorded_s = recorded_s + ?4, unmeasured_s = unmeasured_s + ?5";
+
+/// Until it is dropped, this table hides the other from the functions that add seconds.
+const CREATE_TEMPORARY_SCORES: &str = "CREATE TEMP TABLE scores (
+    time_ms INTEGER PRIMARY KEY, commanded_j, deviation_j, recorded_s, unmeasured_s)";
 
 /// Without `shortfall_w`, the second is unmeasured and counts as undelivered.
 pub(super) fn add_second(
@@ -101,21 +106,14 @@ fn add_undelivered_command(
 
 /// Makes `scores` and `power` agree after a repair, in which each may have lost other rows.
 pub(super) fn reconcile_with_power(connection: &Connection) -> Result<()> {
-    // Until it is dropped, this table hides the other from the functions above.
-    connection.execute_batch(
-        "CREATE TEMP TABLE scores (time_ms INTEGER PRIMARY KEY, commanded_j, deviation_j, recorded_s, unmeasured_s)",
-    )?;
+    connection.execute_batch(CREATE_TEMPORARY_SCORES)?;
     let hours_ms: Vec<i64> = (connection.prepare("SELECT time_ms FROM main.scores ORDER BY 1")?)
         .query_map([], |row| row.get(0))?
         .collect::<Result<_, _>>()?;
     let mut start_ms = 0;
     for end_ms in hours_ms.iter().copied().chain([i64::MAX]) {
         if start_ms < end_ms {
-            compute_temporary_scores(connection, start_ms..end_ms)?;
-            connection.execute(
-                "INSERT INTO main.scores SELECT * FROM temp.scores WHERE time_ms >= ? AND time_ms < ?",
-                [start_ms, end_ms],
-            )?;
+            replace_scores(connection, start_ms..end_ms)?;
         }
         start_ms = end_ms.saturating_add(HOUR_MS as i64);
     }
@@ -123,6 +121,28 @@ pub(super) fn reconcile_with_power(connection: &Connection) -> Result<()> {
         store_scored_gap(connection, hour_ms)?;
     }
     Ok(connection.execute_batch("DROP TABLE temp.scores")?)
+}
+
+/// Computes every hour that overlaps `range_ms` from `power` again.
+pub(super) fn recompute_hours(connection: &Connection, range_ms: Range<i64>) -> Result<()> {
+    let [start_ms, last_ms] =
+        [range_ms.start, range_ms.end - 1].map(|time_ms| time_ms - time_ms % HOUR_MS as i64);
+    connection.execute_batch(CREATE_TEMPORARY_SCORES)?;
+    replace_scores(connection, start_ms..last_ms + HOUR_MS as i64)?;
+    Ok(connection.execute_batch("DROP TABLE temp.scores")?)
+}
+
+/// `range_ms` consists of whole hours.
+fn replace_scores(connection: &Connection, range_ms: Range<i64>) -> Result<()> {
+    compute_temporary_scores(connection, range_ms.clone())?;
+    for statement in [
+        "DELETE FROM main.scores",
+        "INSERT INTO main.scores SELECT * FROM temp.scores",
+    ] {
+        let query = format!("{statement} WHERE time_ms >= ? AND time_ms < ?");
+        connection.execute(&query, [range_ms.start, range_ms.end])?;
+    }
+    Ok(())
 }
 
 /// Fills `temp.scores` from `power`. Only its hours in `range_ms` are complete.

@@ -1,6 +1,7 @@
 //! The repair after damage to each kind of page.
 
 use super::*;
+use nexbridge_types::NodeId;
 use tempfile::TempDir;
 
 const TABLES: [HistoryTable; 4] = [
@@ -71,30 +72,128 @@ fn build_varied_records() -> Vec<Record> {
     records
 }
 
-#[test]
-fn damage_outside_the_leaves_of_power_events_and_commands_costs_no_row() {
-    for clause in [
-        "name = 'power' AND path = '/'",
-        "name = 'scores'",
-        "name = 'sqlite_schema'",
-        "pagetype = 'internal' OR name = 'scores' OR name LIKE '%_by_time'",
-    ] {
-        let [intact, damaged] = [(); 2].map(|()| create_history(&build_varied_records()));
-        zero_pages(&damaged, clause);
-        for directory in [&intact, &damaged] {
-            append_records(directory, &build_delivered_seconds(11_600..11_601));
-        }
-        for table in TABLES {
-            let [expected, rows] = [&intact, &damaged].map(|copy| export_table(copy.path(), table));
-            assert_eq!(rows.len(), expected.len(), "{table:?} without {clause}");
-            assert!(rows == expected, "{table:?} differs without {clause}");
+/// Zeroes a sector in the middle of the page that `clause` selects. SQLite reports no error for it.
+fn zero_sector(directory: &TempDir, clause: &str) {
+    let path = directory.path().join(FILE_NAME);
+    let query = format!("SELECT pgoffset FROM dbstat WHERE {clause}");
+    let connection = Connection::open(&path).unwrap();
+    let offset: u32 = connection.query_row(&query, [], |row| row.get(0)).unwrap();
+    drop(connection);
+    let mut content = std::fs::read(&path).unwrap();
+    content[offset as usize + 3_584..][..512].fill(0);
+    std::fs::write(&path, content).unwrap();
+}
+
+/// Verifies every hour as the gateway does, and repairs the file if one is damaged.
+fn verify_and_repair(directory: &TempDir) -> HistoryWriter {
+    let mut writer = HistoryWriter::open(directory.path(), Arc::default()).unwrap();
+    let mut end_ms = i64::MAX;
+    while let Ok(Some(hour_ms)) = writer.verify_previous_hour(end_ms) {
+        end_ms = hour_ms;
+    }
+    writer.append_records(&[]).unwrap();
+    writer
+}
+
+/// Lets `writer`, as gateway g0, ask g1 and g2 until it has no request. Every third reply is lost.
+fn refill_history(writer: &mut HistoryWriter, peers: [&TempDir; 2]) {
+    let status = Status {
+        gateway: "g0".into(),
+        gateway_mask: Some(0b111),
+        holds_command: true,
+        reachable_gateways: ["g0", "g1", "g2"].map(String::from).into(),
+        ..Status::default()
+    };
+    let own_id = NodeId::from_gateway_index(0);
+    let (mut exchange, mut request_count, mut idle_count) = (RefillExchange::default(), 0, 0);
+    while idle_count < 50 {
+        idle_count += 1;
+        let Some((peer, request)) = exchange.poll_request(writer, &status).unwrap() else {
+            continue;
+        };
+        (request_count, idle_count) = (request_count + 1, 0);
+        assert!(request_count < 1_000, "the refill does not end");
+        let path = peers[usize::from(peer.get_gateway_index().unwrap()) - 1].path();
+        let mut peer_writer = HistoryWriter::open(path, Arc::default()).unwrap();
+        let reply = RefillExchange::default().handle_message(&mut peer_writer, (own_id, request));
+        let (_, reply) = reply.unwrap().unwrap();
+        if request_count % 3 != 0 {
+            exchange.handle_message(writer, (peer, reply)).unwrap();
         }
     }
 }
 
+fn assert_same_rows(directory: &TempDir, intact: &TempDir, description: &str) {
+    for table in TABLES {
+        let [expected, rows] = [intact, directory].map(|copy| export_table(copy.path(), table));
+        assert_eq!(rows.len(), expected.len(), "{table:?} after {description}");
+        assert!(rows == expected, "{table:?} differs after {description}");
+    }
+}
+
+#[test]
+fn damage_to_indexes_scores_or_digests_costs_no_row() {
+    for clause in [
+        "name = 'scores'",
+        "name = 'digests'",
+        "name LIKE '%_by_time'",
+    ] {
+        let [intact, damaged] = [(); 2].map(|()| create_history(&build_varied_records()));
+        zero_pages(&damaged, clause);
+        for directory in [&intact, &damaged] {
+            let records = build_delivered_seconds(11_600..11_601);
+            verify_and_repair(directory)
+                .append_records(&records)
+                .unwrap();
+        }
+        assert_same_rows(&damaged, &intact, clause);
+    }
+}
+
+/// The damaged gateway's next record is at 11,600 s. One of the others has an empty history.
+fn assert_refill_restores_all_rows(description: &str, damage: impl Fn(&TempDir)) {
+    let [intact, damaged] = [(); 2].map(|()| create_history(&build_varied_records()));
+    damage(&damaged);
+    let records = build_delivered_seconds(11_600..11_601);
+    append_records(&intact, &records);
+    let mut writer = verify_and_repair(&damaged);
+    writer.append_records(&records).unwrap();
+    refill_history(&mut writer, [&create_history(&[]), &intact]);
+    assert_same_rows(&damaged, &intact, description);
+}
+
+#[test]
+fn other_gateways_refill_what_damaged_pages_have_cost() {
+    for clause in [
+        "name = 'power' AND path = '/'",
+        "name = 'sqlite_schema'",
+        "name = 'power' ORDER BY path DESC LIMIT 1",
+        "name = 'events' AND pagetype = 'overflow' LIMIT 1 OFFSET 5",
+        "name = 'commands' AND pagetype = 'leaf' LIMIT 1 OFFSET 1",
+        "pagetype = 'internal' OR name = 'scores' OR name LIKE '%_by_time'",
+    ] {
+        assert_refill_restores_all_rows(clause, |directory| _ = zero_pages(directory, clause));
+    }
+}
+
+#[test]
+fn other_gateways_refill_what_a_damaged_sector_has_cost() {
+    for name in ["power", "scores", "events", "commands", "digests"] {
+        let clause = format!("name = '{name}' AND pagetype = 'leaf'");
+        assert_refill_restores_all_rows(&clause, |directory| zero_sector(directory, &clause));
+    }
+}
+
+#[test]
+fn other_gateways_refill_a_deleted_history() {
+    assert_refill_restores_all_rows("the deletion", |directory| {
+        std::fs::remove_file(directory.path().join(FILE_NAME)).unwrap();
+    });
+}
+
 #[test]
 fn repair_counts_the_seconds_of_a_lost_last_page_once() {
-    for (row_count, page_count) in [(3_000, 1), (3_610, 2), (7_300, 30)] {
+    for (row_count, page_count) in [(6_600, 1), (7_210, 2), (10_900, 30)] {
         let records = build_delivered_seconds(0..row_count);
         let [intact, damaged] = [(); 2].map(|()| create_history(&records));
         zero_pages(
@@ -117,46 +216,28 @@ fn repair_counts_the_seconds_of_a_lost_last_page_once() {
 const MIDDLE_PAGE_CLAUSE: &str = "name = 'power' ORDER BY path LIMIT 1 OFFSET 3";
 
 #[test]
-fn export_that_meets_a_damaged_middle_page_continues_after_the_repair() {
-    let directory = create_history(&build_delivered_seconds(0..1_500));
-    let lost_count = zero_pages(&directory, MIDDLE_PAGE_CLAUSE);
-    let reader = HistoryReader::new(directory.path());
-    let mut writer = HistoryWriter::open(directory.path(), reader.repair_state.clone()).unwrap();
-    let (page, _) = std::thread::scope(|scope| {
-        let export = scope.spawn(|| reader.export_page(HistoryTable::Power, &(0..i64::MAX), None));
-        while !export.is_finished() {
-            writer.append_records(&[]).unwrap();
-            std::thread::sleep(Duration::from_millis(10));
-        }
-        export.join().unwrap().unwrap()
-    });
-    let line_count = String::from_utf8(page).unwrap().lines().count();
-    assert_eq!(line_count, 1 + 1_500 - lost_count);
-    assert!(!reader.repair_state.is_damaged());
-    assert_eq!(reader.read_scores(1).unwrap()[0].recorded_s, 1_500);
-}
-
-/// SQLite has no checksums, and reads a zeroed row as one with the rowid 0.
-#[test]
-#[should_panic(expected = "rows are missing without a warning")]
-fn known_issue_damaged_sector_within_a_page_raises_the_warning() {
-    let directory = create_history(&build_delivered_seconds(0..1_500));
-    let path = directory.path().join(FILE_NAME);
-    let query = format!("SELECT pgoffset FROM dbstat WHERE {MIDDLE_PAGE_CLAUSE}");
-    let connection = Connection::open(&path).unwrap();
-    let offset: u32 = connection.query_row(&query, [], |row| row.get(0)).unwrap();
-    drop(connection);
-    let mut content = std::fs::read(&path).unwrap();
-    content[offset as usize + 2_048..][..512].fill(0);
-    std::fs::write(&path, content).unwrap();
-    let reader = HistoryReader::new(directory.path());
-    let page = reader.export_page(HistoryTable::Power, &(0..i64::MAX), None);
-    let text = String::from_utf8(page.map(|page| page.0).unwrap_or_default()).unwrap();
-    let row_count = text.lines().filter(|line| line.contains(",3600,")).count();
-    assert!(
-        row_count == 1_500 || reader.repair_state.is_damaged(),
-        "rows are missing without a warning: {row_count} remain"
-    );
+fn export_that_meets_damage_continues_with_the_intact_hours_after_the_repair() {
+    for damage in [zero_sector, |directory: &TempDir, clause: &str| {
+        _ = zero_pages(directory, clause)
+    }] {
+        let directory = create_history(&build_delivered_seconds(2_100..4_000));
+        damage(&directory, MIDDLE_PAGE_CLAUSE);
+        let reader = HistoryReader::new(directory.path());
+        let mut writer =
+            HistoryWriter::open(directory.path(), reader.repair_state.clone()).unwrap();
+        let (page, _) = std::thread::scope(|scope| {
+            let export =
+                scope.spawn(|| reader.export_page(HistoryTable::Power, &(0..i64::MAX), None));
+            while !export.is_finished() {
+                writer.append_records(&[]).unwrap();
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            export.join().unwrap().unwrap()
+        });
+        assert_eq!(String::from_utf8(page).unwrap().lines().count(), 1 + 400);
+        assert!(!reader.repair_state.is_damaged());
+        assert_eq!(reader.read_scores(2).unwrap()[0].recorded_s, 1_500);
+    }
 }
 
 /// Makes the copy of a repair fail, as a full disk does.

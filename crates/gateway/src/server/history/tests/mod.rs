@@ -1,5 +1,6 @@
 mod damage;
 
+use super::schema::SCHEMA;
 use super::*;
 
 const START_MS: u64 = 1_800_000_000_000;
@@ -266,8 +267,34 @@ fn history_of_release_0_2_0_keeps_its_rows_and_takes_new_ones() {
 }
 
 #[test]
-fn damaged_page_costs_only_its_own_rows_and_no_later_one() {
-    const ROW_COUNT: u64 = 3_000;
+fn history_of_release_0_3_0_keeps_its_rows_and_gets_digests() {
+    let directory = tempfile::tempdir().unwrap();
+    let fixture_path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../tests/fixtures/release-0.3.0-history.sqlite"
+    );
+    let path = directory.path().join(FILE_NAME);
+    std::fs::copy(fixture_path, &path).unwrap();
+    HistoryWriter::open(directory.path(), Arc::default()).unwrap();
+    for (table, row_count) in [
+        (HistoryTable::Power, 50),
+        (HistoryTable::Scores, 1),
+        (HistoryTable::Commands, 5),
+        (HistoryTable::Events, 10),
+    ] {
+        assert_eq!(export_table(directory.path(), table).len(), 1 + row_count);
+    }
+    let change = "UPDATE power SET delivered_w = delivered_w + 1 WHERE rowid = (SELECT max(rowid) FROM power)";
+    Connection::open(path).unwrap().execute(change, []).unwrap();
+    let reader = HistoryReader::new(directory.path());
+    assert!(
+        reader.read_power(0..2 * START_MS, HOUR_MS).is_err() && reader.repair_state.is_damaged()
+    );
+}
+
+#[test]
+fn damaged_pages_cost_only_their_own_hours_and_no_later_row() {
+    const ROW_COUNT: u64 = 6 * 3_600 - 100;
     const PAGE_LENGTH: usize = 4_096;
     let build_statuses = |range_s: Range<u64>| {
         Vec::from_iter(range_s.map(|time_s| build_status(START_MS + time_s * 1000, 5, Some(5))))
@@ -278,20 +305,19 @@ fn damaged_page_costs_only_its_own_rows_and_no_later_one() {
     records.push(Record::Event(build_event(START_MS)));
     let open_writer = || HistoryWriter::open(directory.path(), Arc::default()).unwrap();
     open_writer().append_records(&records).unwrap();
-    let expected_rows = export_table(directory.path(), HistoryTable::Power);
+    let mut expected_rows = export_table(directory.path(), HistoryTable::Power);
 
     // The writer reads the first and the last page of a table, and only an export reads the others.
     let query =
-        "SELECT pageno, ncell FROM dbstat WHERE name = 'power' AND pagetype = 'leaf' ORDER BY path";
-    let pages: Vec<(u32, u32)> = (Connection::open(&path).unwrap().prepare(query).unwrap())
-        .query_map([], |row| row.try_into())
+        "SELECT pageno FROM dbstat WHERE name = 'power' AND pagetype = 'leaf' ORDER BY path";
+    let pages: Vec<u32> = (Connection::open(&path).unwrap().prepare(query).unwrap())
+        .query_map([], |row| row.get(0))
         .unwrap()
         .map(Result::unwrap)
         .collect();
-    let damaged_pages = [0, pages.len() / 2, pages.len() - 1].map(|index| pages[index]);
     let mut content = std::fs::read(&path).unwrap();
-    for (page, _) in damaged_pages {
-        content[(page as usize - 1) * PAGE_LENGTH..][..PAGE_LENGTH].fill(0xff);
+    for index in [0, pages.len() * 5 / 12, pages.len() - 1] {
+        content[(pages[index] as usize - 1) * PAGE_LENGTH..][..PAGE_LENGTH].fill(0xff);
     }
     std::fs::write(&path, content).unwrap();
 
@@ -299,10 +325,9 @@ fn damaged_page_costs_only_its_own_rows_and_no_later_one() {
     open_writer().append_records(&later_records).unwrap();
     let mut rows = export_table(directory.path(), HistoryTable::Power);
     assert!(rows.pop().unwrap() > expected_rows[ROW_COUNT as usize]);
-    assert!(rows.iter().all(|row| expected_rows.contains(row)));
-    let lost_count = expected_rows.len() - rows.len();
-    let damaged_count: u32 = damaged_pages.iter().map(|(_, row_count)| row_count).sum();
-    assert_eq!(lost_count, damaged_count as usize);
+    expected_rows.retain(|row| !["T08", "T10", "T13"].iter().any(|hour| row.contains(hour)));
+    assert_eq!(rows.len(), expected_rows.len());
+    assert!(rows == expected_rows);
     let events = HistoryReader::new(directory.path()).read_events(10, false);
     assert_eq!(events.unwrap(), [build_event(START_MS)]);
 }
