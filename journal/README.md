@@ -72,6 +72,9 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Neighbors hold the unacknowledged readings](reading-replicas.md)
 - [Receipts travel to the nearest gateway, and each gateway signs each decision](receipt-transport.md)
 - [A Raft log that distrusts its own disk](gateway-log.md)
+- [The gateways' store under a burst of receipts](gateway-store.md)
+- [Bulk links for settlement's traffic between gateways](bulk-links.md)
+- [Spreading a clearing over the time that P3 allows](spread-clearing.md)
 - [The CPU cost of an interval](settlement-cost.md)
 - [The close: what a missing or lying member does to the others](settlement-close.md)
 - [The log, not a clock, decides when a price or a weight applies](prices-and-weights.md)

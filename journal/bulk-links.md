@@ -1,0 +1,52 @@
+# Bulk links for settlement's traffic between gateways
+
+## Problem
+
+The log and the forwarded receipts shared the mesh's links, and so dispatch's thread and socket. At 100,000 sites they
+saturated that thread for over 30 s, and epochs failed. A mesh stream also had a fixed window, which was too small
+for a fast link and filled the queue of a slow one. Gateways without a direct path used a hand-written encrypted tunnel.
+
+## Options
+
+| Option | Result |
+|---|---|
+| TCP | About 0.3 MB/s at 2% loss and 40 ms. 100,000 sites need 20 MB/s. |
+| `quinn-proto` 0.11 with BBR | 4.3 to 4.5 MB/s. With its thresholds for reordering raised to 1,000 packets and 1.25 round trips, 0.1 MB/s; the cause was not examined. |
+| The same with Cubic and the raised thresholds | 0.21 to 0.25 MB/s |
+| A second instance of the mesh's `Link` and `Stream`, with a larger, delay-based window | 29 MB/s, with under 10% of extra datagrams. **Chosen.** |
+
+The last three rows send 60 MB in virtual time, including the ramp, at 2% loss and round trips of 40 to 50 ms, whose jitter reorders
+datagrams. QUIC was measured only after the choice, with three runs per row. The reason at the time was that its smallest datagram of 1,200 bytes does not
+fit a relay's message. Its runs also differ with the same seed, which the simulator cannot allow.
+
+The chosen option adds a congestion window and no protocol. The simulator runs it deterministically, and its datagrams
+fit one message of a relay, so the same Noise link runs through a tunnel. The tunnel's own sessions are deleted.
+
+A second port would have changed the manifest, the firewalls, the emulator and the upgrade. Instead a gateway binds two
+sockets with `SO_REUSEPORT`, and a classic BPF program selects one by the datagram's first byte.
+
+## The window
+
+Links lose 2% without congestion, so the window follows the delay, as in LEDBAT. The mesh's streams use it too.
+
+| Bottleneck (Mbit/s) | Utilization | Longest queue (ms) |
+|---|---|---|
+| 1 | 98% | 80 |
+| 3 | 98% | 56 |
+| 20 | 97% | 37 |
+
+The first version derived the retransmission timeout from the minimum round trip. The queue that the window itself
+builds then caused spurious repeats, and the utilization was 52%. The timeout now follows the longest recent round trip.
+
+## Gain
+
+With 40,000 sites in `lab/load`, dispatch's thread used 2.9 to 4.2 s of CPU per interval before, and 1.0 to 1.2 s after
+all the changes of [the store's entry](gateway-store.md), which has the save times. The links' thread uses 0.7 to 1.2 s.
+
+The remainder is the traffic with the entry sites, which is still on the mesh's links. Moving it needs a bulk link in the site program.
+
+## Side effect in the simulator
+
+The bulk datagrams first drew their losses from the mesh's random stream, which changed every later loss and failed five
+marginal tests of dispatch. They now have a stream of their own. Two pinned seeds still changed, and both had passed by chance:
+release 0.3.0 fails 5 of 9 and 6 of 15 neighboring seeds, and this code 3 of 9 and 7 of 15. Both are expected failures now.

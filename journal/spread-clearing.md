@@ -1,0 +1,42 @@
+# Spreading a clearing over the time that P3 allows
+
+## Problem
+
+All sites cleared within 4.8 s of a header, and filed within the next 1.3 s. On real machines that burst left 1 to 21% of
+idle time and delayed setpoints, while a save in 20 s is as good as one in 8 s.
+
+## Decision
+
+The times depend only on the manifest's settlement interval and on a uniform random draw, so none depends on a private value.
+
+| Interval | Exchange period (s) | Filing, after the header (s) | Deadline (s) |
+|---|---|---|---|
+| Up to 30 s, as in most tests and the demo | 0.32 | 4.8 to 6.1 | 15 |
+| From 60 s | 0.48 | 7.7 to 14 | 20 |
+
+Between them, the times are interpolated. The header and the replicas of the readings, about 0.5 s, are not spread:
+a reading that no neighbor holds yet is lost with the site's disk.
+
+The longer wait needed three more changes:
+
+- A site with an earlier unsettled interval skips the clearing, if waiting for its deadline would make that interval late.
+- A relay reports a failed path to the sites behind it. So the periodic repeat is only a fallback, and its period grows to 5 s at 100,000 sites.
+- A relay caches headers, and coalesces the requests for one.
+
+## Result
+
+40,000 real sites, with each gateway on its own host, and 40 ms and 2% loss between the gateways too. One run each,
+and the second includes the changes of [the store](gateway-store.md) and [the bulk links](bulk-links.md).
+
+| | Median save (s) | Slowest (s) | P3 |
+|---|---|---|---|
+| Release 0.3.0 | 24.6 | 44.3 | Fails |
+| `d74ff29` | 16.0 | 19.0 | Passes |
+
+The gateways were 9 to 20% busy. During the clearing, the sites' hosts used 4 points more of their cores for programs, and 5 for the kernel.
+The cost is that a small fleet saves after 13 to 16 s instead of 8 s.
+
+## Not built
+
+Credits from hop to hop. A site still repeats its request until it is answered: 2.5 requests per receipt at 40,000 sites,
+down from 7.1.
