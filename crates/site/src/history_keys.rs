@@ -1,7 +1,8 @@
 //! The roots that open the receipts of every key that a site has had. They sign nothing, and only the
 //! owner holds them: beside the key, in the data directory and in backups.
 
-use nexbridge_fleet::files::{read_secret_key, replace_file_with_mode};
+use crate::key_material::store_key_material;
+use nexbridge_fleet::files::read_secret_key;
 use nexbridge_node::StateFile;
 use nexbridge_settlement::StatementRoot;
 use nexbridge_types::SecretKey;
@@ -18,10 +19,15 @@ fn read_roots(path: &Path) -> BTreeSet<StatementRoot> {
         .unwrap_or_default()
 }
 
-fn add_roots(path: &Path, roots: &BTreeSet<StatementRoot>) -> anyhow::Result<()> {
+/// `is_derivable` is as for [`store_key_material`].
+fn add_roots(
+    path: &Path,
+    roots: &BTreeSet<StatementRoot>,
+    is_derivable: bool,
+) -> anyhow::Result<()> {
     let stored = read_roots(path);
     if !stored.is_superset(roots) {
-        replace_file_with_mode(path, &serde_json::to_vec(&(&stored | roots))?, 0o600)?;
+        store_key_material(path, &serde_json::to_vec(&(&stored | roots))?, is_derivable)?;
     }
     Ok(())
 }
@@ -45,8 +51,9 @@ pub(crate) fn merge_history_keys(
         Some(Err(error)) => log::warn!("{error:#}"),
         None => {}
     }
+    let has_only_current_root = roots.len() == 1;
     for path in &paths {
-        if let Err(error) = add_roots(path, &roots) {
+        if let Err(error) = add_roots(path, &roots, has_only_current_root) {
             log::warn!(
                 "cannot store the history keys in {}: {error}",
                 path.display()
@@ -64,6 +71,7 @@ pub(crate) fn copy_history_keys(
     add_roots(
         &destination_directory.join(FILE_NAME),
         &read_roots(&source_directory.join(FILE_NAME)),
+        false,
     )
 }
 

@@ -5,6 +5,7 @@ pub mod battery_report;
 pub mod capture;
 pub mod control;
 mod history_keys;
+mod key_material;
 mod owner_service;
 mod privacy_seeds;
 mod process;

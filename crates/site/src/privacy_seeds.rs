@@ -1,9 +1,9 @@
 //! The secrets that hide a site's charge level. They derive from its first key and outlast it, because
 //! the fleet's totals would show the difference between two draws.
 
+use crate::key_material::store_key_material;
 use nexbridge_battery::ChargeOffset;
 use nexbridge_dispatch::StatusNoise;
-use nexbridge_fleet::files::replace_file_with_mode;
 use nexbridge_node::StateFile;
 use nexbridge_types::SecretKey;
 use serde::{Deserialize, Serialize};
@@ -43,7 +43,7 @@ impl PrivacySeeds {
             .zip([key_copy.or(Some(derived)), data_copy])
         {
             if copy != Some(seeds)
-                && let Err(error) = replace_file_with_mode(path, &content, 0o600)
+                && let Err(error) = store_key_material(path, &content, seeds == derived)
             {
                 log::warn!(
                     "cannot store the charge offset in {}: {error}",
@@ -74,5 +74,18 @@ mod tests {
         );
         assert!(load_seeds(2, data.path()) == first);
         assert!(load_seeds(2, empty_data.path()) == first);
+    }
+
+    #[test]
+    fn start_after_a_power_loss_rewrites_the_truncated_seeds() {
+        let [keys, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let load_seeds = |key_byte: u8| {
+            let secret = SecretKey::from_bytes([key_byte; 32]);
+            PrivacySeeds::load_or_create(&secret, &keys.path().join("7.key"), Some(data.path()))
+        };
+        let first = load_seeds(1);
+        std::fs::write(data.path().join(FILE_NAME), "").unwrap();
+        assert!(load_seeds(1) == first);
+        assert!(load_seeds(2) == first);
     }
 }

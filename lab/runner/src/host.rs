@@ -299,10 +299,10 @@ impl<'a> Host<'a> {
             self.processes.spawn_all(commands)?;
             if self.is_dense() {
                 let site_ids = batch.iter().filter(|id| !id.is_gateway());
-                for process_id in site_ids.filter_map(|id| self.processes.get_process_id(id)) {
-                    lower_site_priority(process_id)
-                        .context("cannot lower the priority of a site")?;
-                }
+                let process_ids = site_ids.filter_map(|id| self.processes.get_process_id(id));
+                (Vec::from_iter(process_ids).into_par_iter())
+                    .try_for_each(lower_site_priority)
+                    .context("cannot lower the priority of a site")?;
             }
         }
         Ok(())

@@ -192,6 +192,9 @@ fn create_database(directory: &Path) -> Result<Connection, ErrorKind> {
     let path = directory.join(LEDGER_FILE_NAME);
     (File::options().append(true).create(true).mode(0o600)).open(&path)?;
     let connection = Connection::open(path)?;
+    // The change to WAL writes the first page of an empty file, which leaves nothing to roll back. That page
+    // is still synchronized, and the journal's three further `fsync` calls are saved.
+    connection.execute_batch("PRAGMA journal_mode = OFF")?;
     connection.execute_batch(SETTINGS)?;
     Ok(connection)
 }
