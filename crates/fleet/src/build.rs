@@ -1,21 +1,17 @@
 //! Builds the first revision of a manifest. No I/O and no randomness.
 
-use crate::topology::graph::{Graph, UNREACHABLE};
+use crate::topology::entry_sites::add_entry_sites;
+use crate::topology::graph::Graph;
 use crate::topology::list_link_peers;
 use crate::validate::{update_totals, validate_manifest};
 use anyhow::Result;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::{DEFAULT_EPOCH_PERIOD_MS, Finish};
 use nexbridge_types::{FleetParameters, FleetTime, Manifest, Member, NodeId};
-use std::cmp::Reverse;
 use std::num::NonZeroU32;
 
 pub const DEFAULT_GATEWAY_COUNT: u8 = 3;
 pub const FIRST_REVISION: u64 = 1;
-/// A gateway links to one site in 8, within these bounds.
-const MIN_ENTRY_SITE_COUNT: usize = 4;
-/// With 15 other gateways, this leaves a gateway within the 64 links that a node may have.
-const MAX_ENTRY_SITE_COUNT: usize = 48;
 
 /// The freely chosen fields of `FleetParameters`, where they are described.
 #[derive(Clone, Copy, Debug)]
@@ -95,27 +91,15 @@ pub(crate) fn attach_gateways(
     members: &[Member],
     links: &mut Vec<(NodeId, NodeId)>,
 ) {
-    let list_entry_sites = |links: &[_], id| -> Vec<_> {
-        list_link_peers(links, id)
-            .filter_map(|peer| graph.find_vertex(peer))
-            .collect()
-    };
     let gateways = &members[graph.ids.len()..];
-    let mut gateway_link_counts = vec![0; graph.ids.len()];
-    for vertex in gateways
-        .iter()
-        .flat_map(|gateway| list_entry_sites(links, gateway.id))
-    {
-        gateway_link_counts[vertex] += 1;
-    }
+    let list_entry_sites = |gateway: &Member| {
+        let peers = list_link_peers(links, gateway.id);
+        peers.filter_map(|peer| graph.find_vertex(peer)).collect()
+    };
+    let mut entry_sites: Vec<_> = gateways.iter().map(list_entry_sites).collect();
+    add_entry_sites(graph, &mut entry_sites);
     for (index, gateway) in gateways.iter().enumerate() {
-        let existing = list_entry_sites(links, gateway.id);
-        let added = select_entry_sites(graph, &existing, &mut gateway_link_counts);
-        links.extend(
-            added
-                .into_iter()
-                .map(|vertex| (graph.ids[vertex], gateway.id)),
-        );
+        links.extend((entry_sites[index].iter()).map(|&vertex| (graph.ids[vertex], gateway.id)));
         links.extend(gateways[..index].iter().map(|other| (other.id, gateway.id)));
     }
     links.sort_unstable();
@@ -124,46 +108,4 @@ pub(crate) fn attach_gateways(
 
 fn order_link(a: NodeId, b: NodeId) -> (NodeId, NodeId) {
     (a.min(b), a.max(b))
-}
-
-/// Returns the entry sites that a gateway needs in addition to `existing`.
-///
-/// Each is the vertex farthest from the previous ones, among those with the fewest gateway links.
-/// A component without an entry site takes precedence.
-fn select_entry_sites(
-    graph: &Graph,
-    existing: &[usize],
-    gateway_link_counts: &mut [u8],
-) -> Vec<usize> {
-    let site_count = graph.ids.len();
-    // A small fleet needs entry sites to survive faults, and a large one to save hops: see
-    // journal/setpoint-flood.md.
-    let target_count = (site_count / 8)
-        .min(16)
-        .max(site_count / 80)
-        .clamp(MIN_ENTRY_SITE_COUNT, MAX_ENTRY_SITE_COUNT);
-    let mut distances = vec![UNREACHABLE; site_count];
-    for &vertex in existing {
-        graph.add_source(&mut distances, vertex);
-    }
-    let select_next = |_| {
-        let vertex = (0..site_count)
-            .filter(|&vertex| distances[vertex] > 0)
-            .max_by_key(|&vertex| {
-                let distance = distances[vertex];
-                let load = gateway_link_counts[vertex];
-                (
-                    distance == UNREACHABLE,
-                    Reverse(load),
-                    distance,
-                    graph.get_degree(vertex),
-                )
-            })?;
-        gateway_link_counts[vertex] += 1;
-        graph.add_source(&mut distances, vertex);
-        Some(vertex)
-    };
-    (existing.len()..target_count)
-        .map_while(select_next)
-        .collect()
 }

@@ -2,6 +2,7 @@
 
 mod diameter;
 pub(crate) mod editor;
+pub(crate) mod entry_sites;
 pub(crate) mod graph;
 pub mod mesh;
 mod placement;
