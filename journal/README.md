@@ -86,6 +86,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [One reliable stream per link and channel](reliable-streams.md)
 - [Traffic that carries nothing](traffic.md)
 - [CPU time per site](cpu-per-site.md)
+- [Start-up of many sites on one machine](start-up.md)
 - [Manifest changes travel as a log of signed differences](manifest-updates.md)
 - [An exact diameter from bit-parallel searches, and random repair links](topology-check.md)
 - [Children end through a watchdog, and restarts wait for the drain](process-supervision.md)

@@ -34,6 +34,25 @@ has the new gather, which loads the host less; the median's gain equals the mode
 
 The price is one more link at 3.6% of the sites instead of 1.2%. Fleets below 1,360 sites keep their entry sites.
 
+## Entry sites for all gateways together
+
+Each gateway took the sites farthest from its own. On the links of a transmission grid (PEGASE 2869, from PGLib-OPF) those are leaves,
+and the three gateways covered the same ones. Now a greedy search minimizes the sum over all sites of 2 to the power of their hops from any
+entry site, and each choice goes to the gateway that is farthest from it. One site in 50 is an entry site of each gateway, instead of one in 80.
+
+Simulated, 21 reversals with a settlement, seed 71:
+
+| Links | Before: p50, p99 (s) | After (s) | Sites at 0, 1, 2... hops from an entry site | The same without one gateway |
+|---|---|---|---|---|
+| The grid | 0.31, 0.33 | 0.20, 0.21 | 144, 783, 1158, 646, 132, 6 | 96, 521, 919, 784, 410, 107, 25, 7 |
+| Random, 4,000 sites | 0.17, 0.17 in 0.3.0 | 0.16, 0.16 | 144, 1046, 2603, 207 | 96, 712, 2326, 864, 2 |
+
+Up to 16 entry sites per gateway serve redundancy, so fleets below 850 sites keep the earlier rule and their links.
+
+My first search took the 4,096 best connected sites as candidates. It needed 55 s for 100,000 sites in a test build, and on a ring, where all
+degrees are equal, its candidates were all on one side: the last site was 46 hops away instead of 4. The best site of each range of ids, and fewer
+ranges in a larger mesh, take 0.03 s for 4,000 sites and 3.7 s for 100,000 in that build.
+
 ## Repetitions during the flood
 
 A link repeats a frame 20 ms after its usual round trip. While a setpoint saturates a shared host, replies are later than that, and
