@@ -16,7 +16,7 @@ memory, so nodes that have exchanged their orders agree.
 | Question | Rejected | Chosen |
 |---|---|---|
 | The id | A new random field, which changes every client's signed bytes | The hash of 0.3.0's bytes. `sequence` becomes a nonce, of 53 random bits in our client |
-| What voids the setpoints before a stop | A floor that the accepting gateway signs. A paused gateway would sign it late, and end a hold that followed the release | A sequence in the release, from the time at which it was given. Without a checked clock it is just above the highest. It can become a rank when setpoints get one |
+| What voids the setpoints before a stop | A floor that the accepting gateway signs. A paused gateway would sign it late, and end a hold that followed the release | A sequence in the release, from the time at which it was given. It can become a rank when setpoints get one |
 | Which stops a release names | All in the replies. A slow reply can contain a stop that was given after the release | Those whose age on the gateway's monotonic clock shows that they came first |
 | A certificate after a change of the gateways | Each node remembers that it has seen one. A gateway that was down, or a second one that joins the only one, then revives every stop of a removed key | A vote names its set of gateways, and a majority of any set counts. The current gateways sign again |
 | When a gateway may certify | Once it has heard from most sites after its start. A gateway majority that is cut off later could still release with a removed key, which 0.3.0 prevented by dates | While its round counts most sites. The price: with half of the sites down, a release works but is not `delivered` |
@@ -32,6 +32,9 @@ predates the removal, which is a known issue.
 
 - The initiator called the fleet active if it held a setpoint above the stop's sequence. Without that sequence, every stopped
   site would have left service. A node now notes which setpoint it held when it was stopped.
+- I let a gateway without the fleet time take a release, with a sequence just above its highest, so that a release would need no clock
+  at all. The campaign refuted that in seed 83,000,563: a line of `setpoint -` that had waited through a blackout, a stop and its
+  release was then delivered. A release therefore needs a gateway that reaches a site, as before. A stop needs nothing.
 - A client ended a hold for a cut-off gateway's stop if that had a higher sequence. It now does so if that gateway had
   taken the hold before.
 

@@ -229,7 +229,7 @@ pub struct Status {
     pub holds_command: bool,
     /// The most severe first.
     pub alarms: Vec<Alarm>,
-    /// Whether most sites have used `fleet_time_ms`, or `holds_command` is true.
+    /// False after a reboot, while `fleet_time_ms` is only the gateway's own clock. It then takes no release.
     #[serde(default)]
     pub has_fleet_time: bool,
     /// The newest stop in force. Null unless the fleet is stopped.

@@ -44,10 +44,12 @@ impl ReleaseTerms {
         }
     }
 
-    /// It voids the setpoints that were given before the release, and no later one.
-    fn compute_sequence(&self) -> u64 {
-        let (_, time_us) = self.time_us.unwrap_or_default();
-        compute_next_sequence(self.highest_sequence).max(time_us)
+    /// It voids the setpoints that were given before the release, and no later one. A release without stops voids none.
+    fn compute_sequence(&self) -> Option<u64> {
+        let (_, time_us) = self
+            .time_us
+            .or(self.stops.is_empty().then_some((false, 0)))?;
+        Some(compute_next_sequence(self.highest_sequence).max(time_us))
     }
 }
 
@@ -91,17 +93,22 @@ impl Transmission {
             }
         }
         let mut issuer = self.transmitter.lock_issuer();
-        if issuer.command_count != self.origin.number {
-            errors.fill(Some(Err(ClientError::NotSent(
-                "a later command has replaced it",
-            ))));
+        let sequence = if issuer.command_count == self.origin.number {
+            (terms.compute_sequence()).ok_or("no gateway has reached a site since its machine started, so none has the fleet time")
+        } else {
+            Err("a later command has replaced it")
+        };
+        if let Err(reason) = sequence {
+            for error in &mut errors {
+                error.get_or_insert(Err(ClientError::NotSent(reason)));
+            }
         }
         if errors.iter().all(Option::is_some) {
             (self.receipts).send_modify(|receipt: &mut Receipt| receipt.replies = errors);
             return None;
         }
         let stop_ids = terms.stops.iter().map(|stop| stop.id.into()).collect();
-        let request = issuer.sign_release(terms.compute_sequence(), stop_ids);
+        let request = issuer.sign_release(sequence.ok()?, stop_ids);
         (self.receipts).send_modify(|receipt| receipt.named_stops = terms.stops);
         Some(request)
     }
@@ -141,7 +148,7 @@ mod tests {
 
     #[test]
     fn release_takes_no_sequence_from_an_unchecked_clock_and_no_time_after_it_was_given() {
-        for (has_fleet_time, expected) in [(true, 99_000_000), (false, 8_000)] {
+        for (has_fleet_time, expected) in [(true, Some(99_000_000)), (false, None)] {
             let mut terms = ReleaseTerms::default();
             let (given_at, received_at) = (Instant(5_000_000), Instant(6_000_000));
             terms.add_status(
@@ -163,6 +170,6 @@ mod tests {
             };
             terms.add_status(status, Instant(0), Instant(400_000));
         }
-        assert_eq!(terms.compute_sequence(), 900_001_000);
+        assert_eq!(terms.compute_sequence(), Some(900_001_000));
     }
 }

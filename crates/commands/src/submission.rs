@@ -30,7 +30,7 @@ pub struct SubmissionContext<'a> {
     pub parameters: &'a FleetParameters,
     pub admission: &'a Admission,
     pub stops: &'a StopSummary,
-    /// Whether most sites have used `time`, or the gateway holds the command.
+    /// Whether `time` can number a release: it is established, or the gateway holds the command or reaches a site.
     pub has_fleet_time: bool,
     /// The newest round, while its figures are fresh.
     pub fresh_report: Option<&'a RoundReport>,
@@ -68,14 +68,13 @@ impl SubmissionContext<'_> {
         Ok(())
     }
 
-    /// A sequence from an unchecked clock could void the setpoints that follow the release.
+    /// Only a sequence from the fleet time voids the earlier setpoints that no gateway has seen yet, and no later ones.
     pub fn check_release(&self, release: &Release) -> Result<(), Refusal> {
-        let time = if self.has_fleet_time {
-            self.time
-        } else {
-            FleetTime(0)
-        };
-        self.check_lead_over(time, release.sequence)?;
+        if !self.has_fleet_time {
+            let message = "a release needs the fleet time, and this gateway has reached no site since its machine started";
+            return Err(Refusal::new(RefusalCode::Unavailable, message));
+        }
+        self.check_sequence_lead(release.sequence)?;
         self.admission.admit_release(release.sequence)
     }
 
@@ -96,12 +95,8 @@ impl SubmissionContext<'_> {
     }
 
     pub fn check_sequence_lead(&self, sequence: u64) -> Result<(), Refusal> {
-        self.check_lead_over(self.time, sequence)
-    }
-
-    fn check_lead_over(&self, time: FleetTime, sequence: u64) -> Result<(), Refusal> {
         let highest_sequence = self.admission.get_highest_sequence();
-        let max_sequence = compute_max_sequence(time, highest_sequence);
+        let max_sequence = compute_max_sequence(self.time, highest_sequence);
         if sequence <= max_sequence {
             return Ok(());
         }

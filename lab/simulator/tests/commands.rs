@@ -37,7 +37,7 @@ fn quick_seeds_keep_every_rule_and_have_every_outcome() {
         .collect();
     for (seed, history) in QUICK_SEEDS.zip(&histories) {
         let mut violations = check_history(history);
-        // The two known issues below break this rule in 1 seed of 300, and any change of the protocol redraws which.
+        // The known issue below breaks this rule in about 1 seed of 300, and any change of the protocol redraws which.
         if has_gateway_majority_with_wrong_clocks(seed) {
             violations.retain(|violation| !violation.starts_with("superseded_setpoint:"));
         }
@@ -177,6 +177,16 @@ fn release_at_an_isolated_gateway_revives_no_setpoint_and_voids_no_later_one() {
         script.add_command(14.0, build_setpoint(-500), &[0, 1, 2], 0);
         script.assert_rules_hold();
     }
+}
+
+#[test]
+fn line_that_has_waited_for_a_rebooted_gateway_follows_no_later_stop_and_release() {
+    let mut script = Script::new(3, 40.0);
+    script.add_command(1.0, build_setpoint(400), &[0, 1, 2], 18);
+    script.add_isolated_reboot(&[2], [2.0, 12.0], 0.0);
+    script.add_command(5.0, Command::Stop, &[0, 1, 2], 0);
+    script.add_command(9.0, Command::Release, &[2], 0);
+    script.assert_rules_hold();
 }
 
 /// A known issue: the newer setpoint is numbered by the slow clock, and the older one by the corrected time.

@@ -103,7 +103,7 @@ impl EventDetector {
         if !replace_value(&mut self.stop_id, stop.map(|stop| stop.id)) {
             return;
         }
-        // A release that is numbered without the fleet time shows no date.
+        // A release that a slow clock has numbered shows no date.
         let released_at =
             Some(FleetTime(stops.state.sequence / 1000)).filter(|time| *time > self.stopped_at);
         let time = (stop.map(|stop| stop.accepted_at).or(released_at))

@@ -236,7 +236,7 @@ mod tests {
     }
 
     #[test]
-    fn gateway_without_the_fleet_time_takes_a_release_that_no_clock_has_numbered() {
+    fn rebooted_gateway_takes_a_release_once_it_reaches_a_site() {
         let (mut view, _) = start_gateway();
         let check_release = |view: &FleetView, sequence| {
             let release = Release {
@@ -249,16 +249,18 @@ mod tests {
                 .check_release(&release)
                 .is_ok()
         };
-        let sequences = [SEQUENCE_STRIDE, TIME.0 * 1000];
-        assert_eq!(
-            sequences.map(|sequence| check_release(&view, sequence)),
-            [true, false]
-        );
-        view.is_time_established = true;
-        assert_eq!(
-            sequences.map(|sequence| check_release(&view, sequence)),
-            [true, true]
-        );
+        for (site_count, expected) in [(0, [false, false]), (1, [true, false])] {
+            let report = RoundReport {
+                site_count,
+                ..RoundReport::default()
+            };
+            view.handle_event(Instant(0), &ServiceEvent::Round(report));
+            let sequences = [TIME.0 * 1000, TIME.0 * 2000];
+            assert_eq!(
+                sequences.map(|sequence| check_release(&view, sequence)),
+                expected
+            );
+        }
     }
 
     #[test]

@@ -191,7 +191,7 @@ fn end_of_a_shortfall_names_the_last_command_that_the_fleet_has_missed() {
 }
 
 #[test]
-fn returning_gateway_lists_a_release_at_its_own_time_unless_no_clock_has_numbered_it() {
+fn returning_gateway_lists_a_release_at_its_own_time_unless_a_slow_clock_has_numbered_it() {
     for (sequence, expected_ms) in [(3_000_000, 3_000), (2_000, 60_000)] {
         let mut view = build_view(4_000, Instant(0));
         view.clock.0 = FleetTime(60_000);
