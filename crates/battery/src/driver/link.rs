@@ -128,7 +128,7 @@ impl Link {
             .min()
             .copied()
             .unwrap_or_default()
-            + self.pacer.get_pause()
+            + self.pacer.get_proven_pause()
     }
 
     /// `None` between batches.

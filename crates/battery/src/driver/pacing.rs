@@ -58,8 +58,15 @@ impl Pacer {
         }
     }
 
+    /// The pause before the next request.
     pub fn get_pause(&self) -> Duration {
         Duration::from_millis(PAUSES_MS[self.index]).max(self.min_pause)
+    }
+
+    /// The same, but never that of a trial.
+    pub fn get_proven_pause(&self) -> Duration {
+        Duration::from_millis(PAUSES_MS[self.index + usize::from(self.is_trial)])
+            .max(self.min_pause)
     }
 
     /// The earliest time of the next request.

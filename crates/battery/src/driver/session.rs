@@ -162,13 +162,15 @@ impl Session {
     pub fn get_request_interval(&self) -> Duration {
         (self.connection.as_ref())
             .map_or(self.pacer, |(link, _)| link.pacer)
-            .get_pause()
+            .get_proven_pause()
     }
 
     /// The time in which the device takes one setpoint and answers one poll.
     pub fn get_request_cycle(&self) -> Duration {
         let request_time = (self.connection.as_ref())
-            .map_or(self.pacer.get_pause(), |(link, _)| link.get_request_time());
+            .map_or(self.pacer.get_proven_pause(), |(link, _)| {
+                link.get_request_time()
+            });
         CYCLE_REQUEST_COUNT * request_time
     }
 

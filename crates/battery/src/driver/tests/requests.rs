@@ -166,6 +166,20 @@ fn device_that_needs_a_pause_gets_it_without_any_setting() {
 }
 
 #[test]
+fn pause_that_is_only_tried_is_not_reported() {
+    let mut bench = build_bench(DEFAULT_BATTERY_DEVICE, false);
+    bench.battery.min_request_gap = Duration::from_secs(1);
+    // The trials start at several phases of a request cycle.
+    let readings = bench.collect_readings(2_000);
+    let expected = 6 * Duration::from_millis(1_100);
+    assert!(
+        readings
+            .iter()
+            .all(|reading| reading.request_cycle >= expected)
+    );
+}
+
+#[test]
 fn stated_pause_is_kept_from_the_first_request() {
     let text = "extends = 'sunspec-704'\nmin_request_interval_ms = 850";
     let mut bench = Bench::new(DeviceDescription::parse(text).unwrap(), false);
