@@ -311,6 +311,15 @@ impl DeviceDescription {
         })
     }
 
+    /// Whether the first point that takes the power gets it with a reversed sign.
+    pub(crate) fn is_setpoint_negated(&self) -> bool {
+        let factor = self.setpoint.iter().find_map(|entry| match entry.value {
+            Value::Power(sign) => Some(sign * entry.point.factor),
+            _ => None,
+        });
+        factor.is_some_and(|factor| factor < 0.0)
+    }
+
     /// The points that take the setpoint's power.
     pub(crate) fn find_power_points(&self) -> impl Iterator<Item = &Point> {
         (self.setpoint.iter())

@@ -81,6 +81,17 @@ pub struct LearnedLimits {
     /// Why the site writes only 0 W until its owner clears the latch.
     #[serde(default)]
     pub latch: Option<Cause>,
+    /// The wiring with which the charge level has followed the power. A rise during a discharge then has another cause.
+    #[serde(default)]
+    pub confirmed_wiring: Option<Wiring>,
+}
+
+/// What decides the direction in which a setpoint moves the battery, and in which the site sees it move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wiring {
+    pub meter_id: MeterId,
+    pub is_setpoint_negated: bool,
+    pub is_power_negated: bool,
 }
 
 impl Nameplate {
@@ -132,6 +143,8 @@ pub struct BatteryReading {
     pub meter_id: MeterId,
     /// Whether the owner has reversed the sign of the power register.
     pub is_power_negated: bool,
+    /// Whether a positive setpoint is written as a negative value.
+    pub is_setpoint_negated: bool,
     /// The magnitudes that the device reports as its current limits, if it reports any.
     pub max_charge: Option<Power>,
     pub max_discharge: Option<Power>,
@@ -147,6 +160,16 @@ pub struct BatteryReading {
     pub revert_timeout: Option<Duration>,
 }
 
+impl BatteryReading {
+    pub fn get_wiring(&self) -> Wiring {
+        Wiring {
+            meter_id: self.meter_id,
+            is_setpoint_negated: self.is_setpoint_negated,
+            is_power_negated: self.is_power_negated,
+        }
+    }
+}
+
 /// An idle, half-full battery with exact registers and no limits.
 impl Default for BatteryReading {
     fn default() -> Self {
@@ -160,6 +183,7 @@ impl Default for BatteryReading {
             is_under_local_control: false,
             energy_step: Energy(1),
             is_power_negated: false,
+            is_setpoint_negated: false,
             meter_id: MeterId::default(),
             max_charge: None,
             max_discharge: None,

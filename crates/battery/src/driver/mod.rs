@@ -293,6 +293,7 @@ impl BatteryDriver {
             energy_step: energy.step,
             meter_id,
             is_power_negated,
+            is_setpoint_negated: description.is_setpoint_negated(),
             is_under_local_control,
             max_charge: self.status.ratings.max_charge,
             max_discharge: self.status.ratings.max_discharge,

@@ -249,6 +249,24 @@ fn known_issue_unmetered_charging_from_the_start() {
 }
 
 #[test]
+fn unmetered_charging_after_a_restart_latches_only_with_another_wiring() {
+    for is_wiring_changed in [false, true] {
+        let mut bench = Bench::new(0.9, f64::round);
+        assert_eq!(count_latched_seconds(&mut bench, 500, RATING_W, 0.0), 0);
+        let mut limits = bench.device.get_learned_limits();
+        limits
+            .confirmed_wiring
+            .as_mut()
+            .unwrap()
+            .is_setpoint_negated = is_wiring_changed;
+        bench.device = Device::new(*bench.device.get_nameplate());
+        bench.device.restore_limits(limits);
+        let latched_s = count_latched_seconds(&mut bench, 200, RATING_W / 2.0, 0.1);
+        assert_eq!(latched_s > 0, is_wiring_changed);
+    }
+}
+
+#[test]
 fn unmetered_charging_from_the_start_ends_its_latch() {
     for has_restart in [false, true] {
         let mut bench = Bench::new(0.9, f64::round);

@@ -4,6 +4,7 @@
 //! the battery runs against the command. Charging that bypasses the meter, such as DC-coupled solar power, gives the
 //! same readings during a discharge, but also raises the level at 0 W.
 
+use nexbridge_types::battery::Wiring;
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate};
 use std::ops::RangeInclusive;
@@ -45,9 +46,9 @@ pub(super) struct DirectionMonitor {
     window: Option<Window>,
     mirrored_window_count: u32,
     agreeing_window_count: u32,
-    /// Whether the level has followed the power. The signs cannot change in a running process, so a later mirrored
-    /// window has another cause, such as a gradual recalibration or charging that bypasses the meter.
-    is_sign_confirmed: bool,
+    /// That with which the level has followed the power, also in an earlier process. A later mirrored window has another
+    /// cause, such as a gradual recalibration or charging that bypasses the meter.
+    pub confirmed_wiring: Option<Wiring>,
     /// The latest times at which the battery may have charged and discharged.
     moved_at: [Instant; 2],
 }
@@ -141,7 +142,10 @@ impl DirectionMonitor {
         {
             return false;
         }
-        self.is_sign_confirmed |= self.agreeing_window_count >= MIN_WINDOW_COUNT;
-        !self.is_sign_confirmed && self.mirrored_window_count >= MIN_WINDOW_COUNT
+        let wiring = Some(reading.get_wiring());
+        if self.agreeing_window_count >= MIN_WINDOW_COUNT {
+            self.confirmed_wiring = wiring;
+        }
+        self.confirmed_wiring != wiring && self.mirrored_window_count >= MIN_WINDOW_COUNT
     }
 }

@@ -163,11 +163,15 @@ impl Device {
 
     /// Returns what the next process is to pass to [`Self::restore_limits`].
     pub fn get_learned_limits(&self) -> LearnedLimits {
-        self.estimator.get_learned_limits()
+        LearnedLimits {
+            confirmed_wiring: self.direction_monitor.confirmed_wiring,
+            ..self.estimator.get_learned_limits()
+        }
     }
 
     pub fn restore_limits(&mut self, limits: LearnedLimits) {
         self.estimator.restore_limits(limits);
+        self.direction_monitor.confirmed_wiring = limits.confirmed_wiring;
     }
 
     /// Forgets the learned limits and the latch, after the owner has corrected the device.

@@ -134,6 +134,7 @@ impl Estimator {
             max_charge_w,
             max_discharge_w,
             latch: self.latch,
+            confirmed_wiring: None,
         }
     }
 
