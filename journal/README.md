@@ -83,6 +83,8 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 
 ## Links and the fleet
 
+- [An envelope that outlasts releases](wire-envelope.md)
+- [Upgrading one node at a time](protocol-levels.md)
 - [One reliable stream per link and channel](reliable-streams.md)
 - [Traffic that carries nothing](traffic.md)
 - [CPU time per site](cpu-per-site.md)

@@ -35,3 +35,6 @@ pub use worker::{Executor, Job};
 
 #[cfg(test)]
 mod tests;
+
+#[cfg(test)]
+mod golden_bytes;

@@ -19,3 +19,6 @@ mod tests;
 pub use collector::{CensusHandler, CensusResult};
 pub use message::{SiteDetails, SiteReport, SiteState, SoftwareVersion, Summary};
 pub use service::{MembershipService, SiteStateHandle};
+
+#[cfg(test)]
+mod golden_bytes;

@@ -19,7 +19,7 @@ const RELEASE_WINDOW: usize = 128;
 
 /// A node ignores a message or an entry of a later protocol level that it cannot decode.
 #[derive(Serialize, Deserialize)]
-enum Message {
+pub(super) enum Message {
     Digest([u8; 32]),
     Entries(Vec<ByteBuf>),
 }

@@ -6,6 +6,8 @@
 mod entry;
 mod exchange;
 mod file;
+#[cfg(test)]
+mod golden_bytes;
 mod keyring;
 mod migration;
 #[cfg(test)]

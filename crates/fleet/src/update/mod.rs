@@ -23,3 +23,6 @@ pub use store::{ManifestStore, read_stored_updates};
 
 pub(crate) use envelope::{VerifiedUpdate, encode_update};
 pub(crate) use store::UpdateLog;
+
+#[cfg(test)]
+mod golden_bytes;

@@ -19,13 +19,13 @@ const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const CHUNK_LENGTH: usize = MAX_SEALED_MESSAGE_LENGTH - 32;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Position {
+pub(super) struct Position {
     revision: u64,
     offset: usize,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Message<'a> {
+pub(super) enum Message<'a> {
     Offer {
         revision: u64,
     },

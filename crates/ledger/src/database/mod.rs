@@ -239,3 +239,6 @@ impl Tail {
         })
     }
 }
+
+#[cfg(test)]
+mod golden_bytes;

@@ -416,3 +416,6 @@ impl Link {
         Some((address, HEADER_LENGTH + COUNTER_LENGTH + length))
     }
 }
+
+#[cfg(test)]
+mod golden_bytes;

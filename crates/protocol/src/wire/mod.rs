@@ -42,3 +42,6 @@ impl From<bytes::TryGetError> for DatagramError {
         Self::Malformed
     }
 }
+
+#[cfg(test)]
+mod golden_bytes;

@@ -52,3 +52,6 @@ pub use pool::{MAX_READ_INDEX_AGE, Pool, PoolStatus, build_withdrawal};
 pub use prices::{MAX_PRICE_CHANGE_COUNT, PriceChange, PriceError, PriceList, PriceOutcome};
 pub use queries::Queries;
 pub use store::{MemoryStore, Store};
+
+#[cfg(test)]
+mod golden_bytes;

@@ -21,7 +21,7 @@ use std::ops::RangeInclusive;
 /// Two numbers, which order the rows of a table. A table with a shorter key leaves the second at 0.
 pub(super) type Key = [u32; 2];
 
-pub(super) struct Table<Row>(u8, PhantomData<Row>);
+pub(super) struct Table<Row>(pub u8, PhantomData<Row>);
 
 pub(super) const PROGRESS: Table<Progress> = Table(0, PhantomData);
 /// By interval.

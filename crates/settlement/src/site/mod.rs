@@ -35,3 +35,6 @@ pub use machine::SiteSettlement;
 pub use masks::build_mix_settings;
 pub use wake_filter::{WakeFilter, is_replaceable_event};
 pub use wire::{ClearingMessage, ClearingStep};
+
+#[cfg(test)]
+mod golden_bytes;

@@ -30,7 +30,7 @@ const REPLICA_TAG: u8 = 2;
 const STORE_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
-enum Message {
+pub(super) enum Message {
     /// Replaces these replicas of the sender, and deletes its readings before `first_interval`.
     Store {
         first_interval: Interval,
