@@ -102,3 +102,22 @@ the first release run both under `setarch -R`.
 10,000 sites with four threads each exceed Linux's default of 32,768 process ids, so the control thread now exists only during a request.
 Starts of 10,000 sites still failed on a contended host, presumably because each site also had a thread waiting for its state file's
 `fsync`. The first release failed one of three starts there, and had a p99 of 0.51 and 1.25 s in the others.
+
+## System calls per site, and the demo's size
+
+`strace` of four of 24 real sites for 12 s, per site and second:
+
+| Workload | Wake-ups | Datagrams received, sent | Reads of an empty socket | Modbus segments sent | Timer settings |
+|---|---|---|---|---|---|
+| A constant command, equal charge levels | 65 | 14, 15 | 11 | 36 | 21 |
+| A reversal every 2 s, equal charge levels | 73 | 17, 17 | 14 | 39 | 23 |
+| A reversal every 2 s, the default levels | 43 | 17, 17 | 15 | 18 | 17 |
+
+All three cover the first 20 s, in which the sites' curves still move. An epoch costs 9 datagrams each way, and a setpoint 6, with about 15 wake-ups.
+**Modbus causes half or more of the wake-ups.** While its curve ramps, a site writes up to every 50 ms, and each write takes three: its timer, the response
+with [the scale factor](battery-driver.md#the-scale-factor-before-each-write), and the acknowledgement. That read prevents a write beyond the rating,
+so it stays. The reads of an empty socket are 7 to 11% of the system calls, and all of `recvfrom` was 1.6% of the machine's time in a start-up, so they stay too.
+
+No cost was removed, so the demo became smaller. With 125 sites per core, release 0.3.0 had a p99 of 0.31 to 0.37 s for 4,000 sites, and P1 now allows
+a calm setpoint 0.3 s. 500 sites on 4 cores took up to 0.22 s in 3 setpoints, and 250 sites up to 0.19 s in 7, with P1 to P3 held.
+The default is now 64 sites per core. It has not been run on 32 idle cores.

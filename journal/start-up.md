@@ -43,6 +43,14 @@ that key again, it has lost these files as if it had lost its disks.
 Together, in three alternating runs while the host stole time: 9.9, 10.7 and 9.2 s, against 9.7 s and two runs that were not up after 10.8 s.
 Kernel time fell from 18.0 to 19.1 s to 14.5 to 17.5 s. The two changes were not timed apart.
 
+## The runner's estimate
+
+It charged 15 ms per site and core, and so allowed 8.1 s for 500 sites on 4 cores, which took 7.6 to 10.7 s. It now charges 35 ms, which allows 10.6 s.
+That corrects the estimate, and makes nothing faster. At the demo's new density, 250 sites on those cores were up after 5.2 s of an allowed 7.9 s.
+
+Choosing time 0 after the start would need no estimate. It was not built, because settlement intervals start at the signed time 0, and the checkers,
+the battery traces and the faults that aim at a clearing all rely on that.
+
 ## What failed
 
 | Option | Up after (s) | Remark |

@@ -8,8 +8,9 @@ use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 pub const SPAWN_BATCH_SIZE: usize = 256;
 /// File descriptors besides the battery simulator's connection to each site.
 pub const RESERVED_FILE_COUNT: usize = SPAWN_BATCH_SIZE + 256;
-/// The reference fleet of 4,000 sites needs 32 cores, including those of the network emulator.
-const SITES_PER_CORE: u64 = 125;
+/// A setpoint wakes all sites at once. With twice as many, their queue delays some responses beyond the
+/// 0.3 s that P1 allows. See `journal/cpu-per-site.md`.
+const SITES_PER_CORE: u64 = 64;
 /// Cores that are idle for this share of the time count in full.
 const MIN_IDLE_SHARE: f32 = 0.9;
 const REFERENCE_SITE_COUNT: u64 = 4000;

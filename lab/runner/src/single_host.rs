@@ -26,9 +26,9 @@ use std::time::Instant;
 const MAX_ATTEMPT_COUNT: u32 = 4;
 const STARTUP_BASE_TIME_S: f64 = 4.0;
 const STARTUP_ROUND_TRIP_COUNT: f64 = 25.0;
-/// Beyond the other terms of the estimate, 250 sites on 2 cores need about 0.2 s, and 4,000 sites on
-/// 32 cores up to 3.8 s, because creating files and processes does not scale with the cores.
-const STARTUP_CPU_TIME_PER_SITE_S: f64 = 0.015;
+/// Of a site's 50 ms, the part that the other terms of the estimate do not cover. See `journal/start-up.md`.
+const STARTUP_CPU_TIME_PER_SITE_S: f64 = 0.035;
+/// Creating files and processes does not scale with the cores.
 const STARTUP_SERIAL_TIME_PER_SITE_S: f64 = 0.002;
 
 #[derive(Clone)]
