@@ -45,10 +45,7 @@ pub struct SetpointStatus {
 pub struct PeerFloodState {
     held: Option<SetpointId>,
     told: Option<SetpointId>,
-    copied: Option<SetpointId>,
 }
-static SENDS_COPY: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("COPY").is_ok());
 
 impl PeerFloodState {
     /// Takes the peer's statement that it holds no setpoint.
@@ -380,9 +377,6 @@ impl Flood {
             .filter(|held| peer.told != Some(held.id))?;
         peer.told = Some(held.id);
         Some(if self.is_awaiting_reply(peer) {
-            if *SENDS_COPY && peer.copied.replace(held.id) != Some(held.id) {
-                peer.repeat_frame();
-            }
             Frame::Setpoint {
                 setpoint: CompactSetpoint::new(&held.signed, &held.extension),
                 remaining_lifetime_ms: (held.expires_at - arrival).as_millis() as u32,

@@ -18,7 +18,7 @@ const MAX_SEARCH_STEP_COUNT: usize = 16 << 20;
 const MAX_COST_EXPONENT: u32 = 96;
 
 /// Returns the number of entry sites per gateway.
-pub(crate) fn compute_entry_site_count(site_count: usize) -> usize {
+fn compute_entry_site_count(site_count: usize) -> usize {
     (site_count / 8)
         .clamp(MIN_ENTRY_SITE_COUNT, MAX_REDUNDANT_ENTRY_SITE_COUNT)
         .max(site_count / SITES_PER_ENTRY_SITE)

@@ -35,8 +35,6 @@ pub enum MeshKind {
     TwoRegions,
     /// A ring lattice of diameter 80, or a quarter of the site count if that is less.
     Ring,
-    /// Trees below the entry sites of three gateways, whose last layers are interleaved and linked at random.
-    Layered,
 }
 
 /// Returns sorted links between `ids`, which must be distinct.
@@ -53,8 +51,7 @@ pub fn generate_mesh(kind: MeshKind, ids: &[NodeId], seed: u64) -> Vec<Link> {
                 graph.add_link(index, half + index, MAX_DEGREE);
             }
         }
-        MeshKind::Layered if site_count >= 850 => graph.add_layered_links(rng),
-        MeshKind::Random | MeshKind::TwoRegions | MeshKind::Layered => {
+        MeshKind::Random | MeshKind::TwoRegions => {
             graph.add_random_links(0..site_count, MAX_DEGREE, rng)
         }
         MeshKind::SmallWorld => {
@@ -101,44 +98,6 @@ impl Graph {
                 self.add_link(index, (index + offset) % site_count, MAX_DEGREE);
             }
         }
-    }
-
-    fn add_layered_links(&mut self, rng: &mut impl Rng) {
-        let site_count = self.0.len();
-        let mut order = Vec::from_iter(0..site_count);
-        order.shuffle(rng);
-        let root_count = 3 * super::entry_sites::compute_entry_site_count(site_count);
-        let (mut layer, mut remaining) = order.split_at(root_count);
-        let min_degree = MIN_DEGREE + 1;
-        while !remaining.is_empty() {
-            let mut stubs = self.list_stubs(layer, MAX_DEGREE);
-            stubs.shuffle(rng);
-            (layer, remaining) = remaining.split_at(stubs.len().min(remaining.len()));
-            for (&parent, &child) in stubs.iter().zip(layer.iter().cycle()) {
-                self.add_link(parent, child, MAX_DEGREE);
-            }
-        }
-        for _ in 0..10 {
-            let mut stubs = self.list_stubs(&order, min_degree);
-            stubs.shuffle(rng);
-            if stubs.len() < 6 {
-                for &s in &stubs {
-                    self.add_link(s, layer[rng.random_range(0..layer.len())], MAX_DEGREE);
-                }
-                continue;
-            }
-            for pair in stubs.chunks_exact(2) {
-                self.add_link(pair[0], pair[1], MAX_DEGREE);
-            }
-        }
-    }
-
-    fn list_stubs(&self, indexes: &[usize], degree: usize) -> Vec<usize> {
-        (indexes.iter())
-            .flat_map(|&index| {
-                std::iter::repeat_n(index, degree.saturating_sub(self.0[index].len()))
-            })
-            .collect()
     }
 
     /// A random cycle guarantees connectivity, and the configuration model adds the other links.
