@@ -21,7 +21,7 @@ memory, so nodes that have exchanged their orders agree.
 | A certificate after a change of the gateways | Each node remembers that it has seen one. A gateway that was down, or a second one that joins the only one, then revives every stop of a removed key | A vote names its set of gateways, and a majority of any set counts. The current gateways sign again |
 | When a gateway may certify | Once it has heard from most sites after its start. A gateway majority that is cut off later could still release with a removed key, which 0.3.0 prevented by dates | While its round counts most sites. The price: with half of the sites down, a release works but is not `delivered` |
 | The exchange | The whole register after each change, as before. The releases only grow | Changed entries, and a digest in each session. Releases go in windows of 128, and stops never wait |
-| The files of 0.3.0 | Keep only "stopped or not". A site that had been down since an old stop would stop the fleet on its return | Old releases and their countersignatures stay, and end only old stops |
+| The files of 0.3.0 | Keep only "stopped or not". A site that had been down since an old stop would stop the fleet on its return | The last old orders and their countersignatures stay, and end only old stops |
 | A release without a stop | Store it, and end the holds, as before | It changes nothing. Ordering it against setpoints was the last use of dates |
 
 Two costs are accepted. A removed key can stop the fleet through a gateway that has missed the removal, and status names that
@@ -35,6 +35,10 @@ predates the removal, which is a known issue.
 - I let a gateway without the fleet time take a release, with a sequence just above its highest, so that a release would need no clock
   at all. The campaign refuted that in seed 83,000,563: a line of `setpoint -` that had waited through a blackout, a stop and its
   release was then delivered. A release therefore needs a gateway that reaches a site, as before. A stop needs nothing.
+- A review on real processes found five more. A repeated release took the present as its sequence, and ended the hold of a running
+  fleet. A release named 256 released stops and not the one in force. A stop from before the last one of 0.3.0 returned, because that
+  version drops the release between them. The command log took stops with consecutive nonces for renewals, and the events dated
+  a stop that a release had not seen before that release.
 - A client ended a hold for a cut-off gateway's stop if that had a higher sequence. It now does so if that gateway had
   taken the hold before.
 

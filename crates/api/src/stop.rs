@@ -15,7 +15,7 @@ pub struct StopRequest {
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
     pub fleet_id: [u8; 16],
-    /// Any number that gives the stop signed bytes of its own, such as a random one. A repeated stop has no effect.
+    /// A number below 2^63 that no earlier stop has had, such as a random one. A repeated stop has no effect.
     pub sequence: u64,
     /// Must be true.
     pub is_stopped: bool,

@@ -7,6 +7,7 @@ use futures_util::future::join_all;
 use nexbridge_api::{ActiveStop, Status};
 use nexbridge_commands::{CONCURRENCY_WINDOW_MS, MAX_STOP_COUNT};
 use nexbridge_types::Instant;
+use std::collections::BTreeSet;
 
 /// Every JSON parser reads an integer of this many bits exactly.
 const NONCE_BIT_COUNT: u32 = 53;
@@ -15,8 +16,11 @@ const NONCE_BIT_COUNT: u32 = 53;
 #[derive(Default)]
 struct ReleaseTerms {
     stops: Vec<ActiveStop>,
-    /// Of the stopped gateways. Another one may have a setpoint that follows an earlier release.
-    highest_sequence: u64,
+    /// The highest sequence of the stopped gateways, and that of the others.
+    stopped_sequence: Option<u64>,
+    running_sequence: u64,
+    /// Whether a gateway that holds the command is stopped. `None` unless such a gateway has answered.
+    is_majority_stopped: Option<bool>,
     /// The fleet time at `given_at` in microseconds, with whether its gateway holds the command.
     time_us: Option<(bool, u64)>,
 }
@@ -24,8 +28,12 @@ struct ReleaseTerms {
 impl ReleaseTerms {
     fn add_status(&mut self, status: Status, given_at: Instant, received_at: Instant) {
         if status.stop.is_some() {
-            self.highest_sequence = self.highest_sequence.max(status.highest_sequence);
+            self.stopped_sequence = self.stopped_sequence.max(Some(status.highest_sequence));
+        } else {
+            self.running_sequence = self.running_sequence.max(status.highest_sequence);
         }
+        let is_stopped = status.holds_command.then_some(status.stop.is_some());
+        self.is_majority_stopped = self.is_majority_stopped.max(is_stopped);
         if status.has_fleet_time {
             let clock = build_sample(status.fleet_time_ms, &(given_at..received_at));
             let time_us = (status.holds_command, clock.compute_min_time_us(given_at));
@@ -34,22 +42,28 @@ impl ReleaseTerms {
         // The operator cannot have seen a stop that has arrived while the request was on its way.
         let min_age_ms =
             ((received_at - given_at).as_millis() as u64).saturating_sub(CONCURRENCY_WINDOW_MS);
-        for stop in status.stops {
-            if stop.age_ms >= min_age_ms
-                && self.stops.len() < MAX_STOP_COUNT
-                && self.stops.iter().all(|other| other.id != stop.id)
-            {
-                self.stops.push(stop);
-            }
-        }
+        (self.stops).extend(
+            status
+                .stops
+                .into_iter()
+                .filter(|stop| stop.age_ms >= min_age_ms),
+        );
+        // If there are too many, the stops in force come first.
+        self.stops.sort_by_key(|stop| stop.is_released);
+        let mut ids = BTreeSet::new();
+        self.stops.retain(|stop| ids.insert(stop.id.0));
+        self.stops.truncate(MAX_STOP_COUNT);
     }
 
-    /// It voids the setpoints that were given before the release, and no later one. A release without stops voids none.
+    /// In a stopped fleet it voids the setpoints that were given before the release, and no later one. Otherwise it
+    /// voids only those that precede the stop of a cut-off gateway.
     fn compute_sequence(&self) -> Option<u64> {
-        let (_, time_us) = self
-            .time_us
-            .or(self.stops.is_empty().then_some((false, 0)))?;
-        Some(compute_next_sequence(self.highest_sequence).max(time_us))
+        let min_sequence = self.stopped_sequence.map(compute_next_sequence);
+        if self.is_majority_stopped.unwrap_or(min_sequence.is_some()) {
+            min_sequence.max(Some(self.time_us?.1))
+        } else {
+            min_sequence.max(Some(self.running_sequence))
+        }
     }
 }
 
@@ -171,5 +185,47 @@ mod tests {
             terms.add_status(status, Instant(0), Instant(400_000));
         }
         assert_eq!(terms.compute_sequence(), Some(900_001_000));
+    }
+
+    #[test]
+    fn release_voids_no_setpoint_of_a_fleet_that_is_not_stopped() {
+        let running = Status {
+            stop: None,
+            highest_sequence: 90_000_000,
+            ..build_status(&[5_000], true)
+        };
+        let majority = Status {
+            holds_command: true,
+            ..running.clone()
+        };
+        for statuses in [vec![running], vec![build_status(&[5_000], true), majority]] {
+            let mut terms = ReleaseTerms::default();
+            for status in statuses {
+                terms.add_status(status, Instant(0), Instant(0));
+            }
+            assert_eq!(
+                (terms.stops.len(), terms.compute_sequence()),
+                (1, Some(90_000_000))
+            );
+        }
+    }
+
+    #[test]
+    fn release_names_the_stop_in_force_before_any_number_of_released_ones() {
+        let build_stop = |index: usize| ActiveStop {
+            id: StopId((index as u128).to_le_bytes()),
+            is_released: index < MAX_STOP_COUNT,
+            ..ActiveStop::default()
+        };
+        let status = Status {
+            stops: (0..=MAX_STOP_COUNT).map(build_stop).collect(),
+            ..Status::default()
+        };
+        let mut terms = ReleaseTerms::default();
+        terms.add_status(status, Instant(0), Instant(0));
+        assert_eq!(
+            (terms.stops.len(), terms.stops[0].is_released),
+            (MAX_STOP_COUNT, false)
+        );
     }
 }

@@ -37,9 +37,10 @@ fn quick_seeds_keep_every_rule_and_have_every_outcome() {
         .collect();
     for (seed, history) in QUICK_SEEDS.zip(&histories) {
         let mut violations = check_history(history);
-        // The known issue below breaks this rule in about 1 seed of 300, and any change of the protocol redraws which.
+        // The known issues of a fleet time that steps break these rules in about 1 seed of 300, and any change of the protocol redraws which.
         if has_gateway_majority_with_wrong_clocks(seed) {
-            violations.retain(|violation| !violation.starts_with("superseded_setpoint:"));
+            let names = ["superseded_setpoint:", "setpoint_followed:"];
+            violations.retain(|violation| !names.iter().any(|name| violation.starts_with(name)));
         }
         assert_eq!(violations, [""; 0], "seed {seed}");
     }

@@ -193,7 +193,7 @@ impl Entry {
         keyring: &Keyring,
     ) -> bool {
         let has_vote = keyring.current_voters.keys.contains(&signer.key);
-        if matches!(claim, Claim::Held(_)) && !has_vote
+        if !matches!(claim, Claim::Accepted { .. }) && !has_vote
             || !self.lacks_claim(signer.key, claim, keyring)
         {
             return false;

@@ -1,7 +1,7 @@
-//! The orders of the versions up to 0.3.0, in which a release ended the stops with a lower sequence and no later date.
+//! The orders of the versions up to 0.3.0, in which an order ended the stops with a lower sequence and no later date.
 //!
-//! A node can return with such a stop at any time after the upgrade, so those releases stay in the register. They end
-//! no stop that a gateway has accepted since.
+//! A node can return with such a stop at any time after the upgrade, so the newest of those orders stay in the register,
+//! even a stop that has been released since. They end no stop that a gateway has accepted after the upgrade.
 
 use super::entry::{Claim, Countersignature, Entry};
 use super::order::{Order, StopOrder};
@@ -69,15 +69,27 @@ pub fn decode_dated_entries(content: &[u8]) -> postcard::Result<Vec<(Entry, bool
     Ok(entries.into_iter().map(convert_entry).collect())
 }
 
-pub fn is_ended_by_date(stop: &Entry, release: &StopOrder) -> bool {
-    let Some(order) = stop.order.get_stop() else {
-        return false;
+/// Whether an earlier version has stored the order.
+pub fn is_dated(entry: &Entry) -> bool {
+    entry.order.get_dated_release().is_some()
+        || (entry.get_countersignatures().iter())
+            .any(|own| own.claim == Claim::Dated(DatedClaim::Countersigned))
+}
+
+fn find_date(entry: &Entry) -> Option<FleetTime> {
+    let Order::Stop(order) = &entry.order else {
+        return None;
     };
-    let corrections = (stop.get_countersignatures().iter()).filter_map(|own| match own.claim {
+    let corrections = (entry.get_countersignatures().iter()).filter_map(|own| match own.claim {
         Claim::Dated(DatedClaim::AcceptedAt(time)) => Some(time),
         _ => None,
     });
+    Some(corrections.fold(order.issued_at, Ord::max))
+}
+
+/// `successor` must be dated.
+pub fn is_ended_by_date(stop: &Entry, successor: &Entry) -> bool {
     stop.iterate_acceptances().next().is_none()
-        && order.sequence < release.sequence
-        && corrections.fold(order.issued_at, Ord::max) <= release.issued_at
+        && stop.order.get_sequence() < successor.order.get_sequence()
+        && find_date(stop) <= find_date(successor)
 }

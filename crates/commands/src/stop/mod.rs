@@ -107,7 +107,7 @@ impl StopService {
         service.register.keyring.apply_parameters(parameters);
         let mut changes = Changes::default();
         if let Some(signer) = &service.signer {
-            let claim = Claim::Held(service.register.keyring.current_voters.id);
+            let claim = Claim::Dated(migration::DatedClaim::Countersigned);
             for id in stored.trusted_ids {
                 (service.register).countersign_order(id, claim, signer, &mut changes);
             }

@@ -5,7 +5,7 @@
 
 use super::entry::{Claim, Countersigner, Entry};
 use super::keyring::{KeyStatus, Keyring};
-use super::migration::is_ended_by_date;
+use super::migration::{is_dated, is_ended_by_date};
 use super::order::OrderId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -91,7 +91,10 @@ impl Register {
                 self.countersign_order(id, claim, signer, changes);
             }
         }
-        let ended_ids = self.list_ended_stops(|release| release.is_certified(&self.keyring));
+        let is_certified = |entry: &Entry| entry.is_certified(&self.keyring);
+        let mut ended_ids = self.list_ended_stops(is_certified);
+        ended_ids.retain(|id| !is_dated(&self.entries[id]));
+        ended_ids.extend(self.list_outdated_stops(is_certified));
         self.remove_entries(ended_ids, changes);
     }
 
@@ -141,24 +144,31 @@ impl Register {
             .filter(|entry| entry.order.get_stop().is_none() && self.is_valid(entry))
     }
 
-    /// Returns the held stops that a valid release ends, among the releases that `is_counted` selects.
+    /// Returns the held stops that a valid order ends, among the orders that `is_counted` selects.
     pub fn list_ended_stops(&self, is_counted: impl Fn(&Entry) -> bool) -> BTreeSet<OrderId> {
-        let stops = BTreeMap::from_iter(self.iterate_stops());
-        let mut ended_ids = BTreeSet::new();
-        for release in self
-            .iterate_valid_releases()
+        let stop_ids = BTreeSet::from_iter(self.iterate_stops().map(|(id, _)| id));
+        let named_ids = (self.iterate_valid_releases())
             .filter(|release| is_counted(release))
-        {
-            let named_ids = release.order.get_named_stops().iter();
-            ended_ids.extend(named_ids.filter(|id| stops.contains_key(id)));
-            if let Some(dated) = release.order.get_dated_release() {
-                let ended = stops
-                    .iter()
-                    .filter(|(_, stop)| is_ended_by_date(stop, dated));
-                ended_ids.extend(ended.map(|(id, _)| **id));
-            }
-        }
+            .flat_map(|release| release.order.get_named_stops());
+        let mut ended_ids = self.list_outdated_stops(&is_counted);
+        ended_ids.extend(named_ids.filter(|id| stop_ids.contains(id)));
         ended_ids
+    }
+
+    /// The same, for the orders of earlier versions only.
+    fn list_outdated_stops(&self, is_counted: impl Fn(&Entry) -> bool) -> BTreeSet<OrderId> {
+        let successors = Vec::from_iter(
+            (self.entries.values())
+                .filter(|entry| is_dated(entry) && self.is_valid(entry) && is_counted(entry)),
+        );
+        (self.iterate_stops())
+            .filter(|(_, stop)| {
+                successors
+                    .iter()
+                    .any(|successor| is_ended_by_date(stop, successor))
+            })
+            .map(|(id, _)| *id)
+            .collect()
     }
 
     /// Two registers with the same digest have nothing to send to each other.

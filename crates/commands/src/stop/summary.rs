@@ -36,8 +36,12 @@ impl StopSummary {
     /// Returns the summary of `register`, in which the stops that `self` lacks arrived at `now`.
     pub(super) fn derive_next(&self, now: Instant, register: &Register) -> Self {
         let released_ids = register.list_ended_stops(|_| true);
+        let ended_ids = register.list_ended_stops(|entry| entry.is_certified(&register.keyring));
         let mut stops = Vec::new();
-        for (&id, entry) in register.iterate_stops() {
+        for (&id, entry) in register
+            .iterate_stops()
+            .filter(|(id, _)| !ended_ids.contains(id))
+        {
             let stop = entry.order.get_stop().expect("it is a stop");
             let previous = self.stops.iter().find(|previous| previous.id == id);
             let acceptance_times = entry.iterate_acceptances().map(|(_, time)| time);

@@ -29,13 +29,17 @@ const RECENT_COMMAND_COUNT: usize = 64;
 const MIN_DELIVERY_POLL_PERIOD: Duration = Duration::from_millis(1);
 const MAX_DELIVERY_POLL_PERIOD: Duration = Duration::from_millis(100);
 
-/// Keeps repeated requests and the renewals of a hold out of the command log.
+/// Keeps repeated setpoints and the renewals of a hold out of the command log.
 #[derive(Default)]
 pub(super) struct RecentCommands(VecDeque<CommandRecord>);
 
 impl RecentCommands {
     /// Returns whether `command` is new, or has another outcome than the one that it repeats or renews.
     fn insert_command(&mut self, command: &CommandRecord) -> bool {
+        // The sequence of a stop is any number, so it shows no repetition.
+        if command.power_w.is_none() {
+            return true;
+        }
         let index = self.0.iter().position(|recent| {
             matches!(command.sequence.checked_sub(recent.sequence), Some(0 | 1))
                 && (recent.kind, recent.power_w) == (command.kind, command.power_w)
@@ -287,5 +291,32 @@ fn log_command(state: &GatewayState, mut record: CommandRecord) {
         state.append_record(Record::Command(record));
     } else {
         state.request_save();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn log_has_every_stop_and_no_renewal() {
+        for (kind, power_w, expected) in [
+            ("stop", None, [true, true]),
+            ("setpoint", Some(5), [true, false]),
+        ] {
+            let mut recent = RecentCommands::default();
+            let insert_command = |sequence| {
+                recent.insert_command(&CommandRecord {
+                    time_ms: 0,
+                    sequence,
+                    kind,
+                    power_w,
+                    operator_key: [0; 32],
+                    source: String::new(),
+                    outcome: "delivered".into(),
+                })
+            };
+            assert_eq!([1, 2].map(insert_command), expected);
+        }
     }
 }

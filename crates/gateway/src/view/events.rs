@@ -103,10 +103,13 @@ impl EventDetector {
         if !replace_value(&mut self.stop_id, stop.map(|stop| stop.id)) {
             return;
         }
-        // A release that a slow clock has numbered shows no date.
-        let released_at =
-            Some(FleetTime(stops.state.sequence / 1000)).filter(|time| *time > self.stopped_at);
-        let time = (stop.map(|stop| stop.accepted_at).or(released_at))
+        // A stop that a release has not seen takes effect only now. A release that a slow clock has numbered shows no date.
+        let released_at = FleetTime(stops.state.sequence / 1000);
+        let given_at = match stop {
+            Some(stop) => Some(stop.accepted_at).filter(|time| *time > released_at),
+            None => Some(released_at).filter(|time| *time > self.stopped_at),
+        };
+        let time = given_at
             .filter(|given_at| {
                 time.0.saturating_sub(given_at.0) > MAX_COMMAND_AGE.as_millis() as u64
             })

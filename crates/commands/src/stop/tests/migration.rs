@@ -146,3 +146,19 @@ fn stop_of_release_0_3_0_keeps_its_corrected_date() {
         mesh.assert_stopped(is_stopped);
     }
 }
+
+/// The earlier version has kept only the second stop, and has dropped the release between the two.
+#[test]
+fn stop_from_before_the_last_one_of_an_earlier_version_stays_released() {
+    let mut mesh = Mesh::start(&[FIRST]);
+    for index in [0, 1, 2] {
+        mesh.restart_host(index, 1, encode_order(&sign_stop(&FIRST, 3)));
+    }
+    mesh.update_manifests(&ALL[..SITE]);
+    mesh.connect_hosts(&ALL[..SITE]);
+    mesh.submit_release(&ALL[..SITE], &FIRST, 4);
+    mesh.restart_host(SITE, 1, encode_order(&sign_stop(&FIRST, 1)));
+    mesh.heal_partition();
+    mesh.assert_stopped(false);
+    assert_eq!(mesh.hosts[0].service.get_summary().stops, []);
+}

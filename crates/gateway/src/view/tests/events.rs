@@ -200,3 +200,11 @@ fn returning_gateway_lists_a_release_at_its_own_time_unless_a_slow_clock_has_num
         assert_eq!(list_events(&mut view, 0), [(expected_ms, Released)]);
     }
 }
+
+#[test]
+fn stop_that_arrives_after_a_later_release_is_listed_at_its_arrival() {
+    let mut view = build_view(4_000, Instant(0));
+    view.clock.0 = FleetTime(60_000);
+    view.set_stops(Instant(0), build_stops(Some(1_000), 3_000_000));
+    assert_eq!(list_events(&mut view, 0), [(60_000, Stopped)]);
+}
