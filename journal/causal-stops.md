@@ -34,11 +34,13 @@ predates the removal, which is a known issue.
   site would have left service. A node now notes which setpoint it held when it was stopped.
 - I let a gateway without the fleet time take a release, with a sequence just above its highest, so that a release would need no clock
   at all. The campaign refuted that in seed 83,000,563: a line of `setpoint -` that had waited through a blackout, a stop and its
-  release was then delivered. A release therefore needs a gateway that reaches a site, as before. A stop needs nothing.
+  release was then delivered. The time of a few sites is no better: with slow clocks, a release revived a setpoint that only the
+  majority had seen. A release therefore needs an established time or the majority, which is stricter than 0.3.0. A stop needs nothing.
 - A review on real processes found five more. A repeated release took the present as its sequence, and ended the hold of a running
   fleet. A release named 256 released stops and not the one in force. A stop from before the last one of 0.3.0 returned, because that
   version drops the release between them. The command log took stops with consecutive nonces for renewals, and the events dated
   a stop that a release had not seen before that release.
+- It also found that a repeated release was `delivered` on a full disk, and that a stop whose date 0.3.0 had yet to correct was lost.
 - A client ended a hold for a cut-off gateway's stop if that had a higher sequence. It now does so if that gateway had
   taken the hold before.
 
@@ -58,3 +60,16 @@ delivered release lapses, and that no delivered stop ends without a release of a
 
 All hold. The check fails, as it must, if a starting gateway does not wait for the sites, or if a removal counts without them.
 It assumes that a removal has reached a majority of every earlier set of gateways, and that the sites keep their disks.
+
+## Result
+
+Eight known issues of the Command area and one of Trust are gone, and two of the eight became rules. The code did not shrink: the register
+has about 1,300 lines against 956, because the exchange, the keys and the migration are new.
+
+In the [command campaign](command-campaign.md), the same two of the seeds 1,400 to 1,599 fail as with 0.3.0's design, and 2 of 400 fresh
+ones. No run has broken a rule on stops, releases or keys. Every failure that remains is a setpoint's, after a step of the fleet time,
+and needs a rank from a clock that never steps.
+
+Of six planted bugs, the campaign found four within 40 seeds: a stop file that is not read (3 seeds), no digest (1), a release that voids
+no setpoint (7), and an unanswered command reported as refused (2). It missed a first setpoint that outlives its hold, which the
+first renewal corrects, and a hold that ends for a cut-off gateway's old stop.

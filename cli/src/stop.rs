@@ -37,6 +37,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     if let Some(reason) = reason.filter(|_| !receipt.is_delivered()) {
         // Unlike a setpoint, the order needs no majority.
         print_line(&format!("{name}: accepted, but {reason}"));
+        for (index, reply) in receipt.replies.iter().enumerate() {
+            if let Some(Err(error)) = reply {
+                print_line(&format!("{} {error}", client.get_url(index)));
+            }
+        }
     } else {
         print_line(&format!("{name}: {}", receipt.describe_replies(client)));
     }

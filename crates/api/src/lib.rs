@@ -229,7 +229,7 @@ pub struct Status {
     pub holds_command: bool,
     /// The most severe first.
     pub alarms: Vec<Alarm>,
-    /// False after a reboot, while `fleet_time_ms` is only the gateway's own clock. It then takes no release.
+    /// False after a reboot, until the gateway reaches a gateway majority or most sites. It then takes no release.
     #[serde(default)]
     pub has_fleet_time: bool,
     /// The newest stop in force. Null unless the fleet is stopped.

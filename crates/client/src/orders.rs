@@ -108,7 +108,7 @@ impl Transmission {
         }
         let mut issuer = self.transmitter.lock_issuer();
         let sequence = if issuer.command_count == self.origin.number {
-            (terms.compute_sequence()).ok_or("no gateway has reached a site since its machine started, so none has the fleet time")
+            (terms.compute_sequence()).ok_or("no gateway has the fleet time; each has reached neither a gateway majority nor most sites since its machine started")
         } else {
             Err("a later command has replaced it")
         };

@@ -30,7 +30,7 @@ pub struct SubmissionContext<'a> {
     pub parameters: &'a FleetParameters,
     pub admission: &'a Admission,
     pub stops: &'a StopSummary,
-    /// Whether `time` can number a release: it is established, or the gateway holds the command or reaches a site.
+    /// Whether `time` can number a release: most sites have used it, or the gateway holds the command.
     pub has_fleet_time: bool,
     /// The newest round, while its figures are fresh.
     pub fresh_report: Option<&'a RoundReport>,
@@ -71,7 +71,7 @@ impl SubmissionContext<'_> {
     /// Only a sequence from the fleet time voids the earlier setpoints that no gateway has seen yet, and no later ones.
     pub fn check_release(&self, release: &Release) -> Result<(), Refusal> {
         if !self.has_fleet_time {
-            let message = "a release needs the fleet time, and this gateway has reached no site since its machine started";
+            let message = "a release needs the fleet time, and this gateway reaches neither a gateway majority nor most sites since its machine started";
             return Err(Refusal::new(RefusalCode::Unavailable, message));
         }
         self.check_sequence_lead(release.sequence)?;
@@ -89,7 +89,9 @@ impl SubmissionContext<'_> {
             AcceptedOrder::EmptyRelease if !service.get_summary().stops.is_empty() => {
                 Err(UnconfirmedOrder::OtherStop)
             }
-            AcceptedOrder::EmptyRelease if self.has_quorum(self.parameters.gateways) => Ok(()),
+            AcceptedOrder::EmptyRelease if self.has_quorum(self.parameters.gateways) => {
+                service.check_storage()
+            }
             AcceptedOrder::EmptyRelease => Err(UnconfirmedOrder::NoMajority),
         }
     }

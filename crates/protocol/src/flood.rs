@@ -441,6 +441,23 @@ mod tests {
         }
     }
 
+    /// A known issue: the setpoint is dropped while the fleet time is 60 s fast, and the time then steps back.
+    #[test]
+    #[should_panic(expected = "it ends the setpoints of the following minute")]
+    fn key_removal_under_a_fast_time_ends_no_later_setpoint() {
+        let mut flood = Flood {
+            clock: Some((FleetTime(160_000), Instant(0))),
+            ..Flood::default()
+        };
+        flood.record_dropped_time(FleetTime(159_000));
+        flood.clock = Some((FleetTime(105_000), Instant(5_000_000)));
+        let time = flood.find_supersession_time(FleetTime(160_000));
+        assert!(
+            time <= Some(FleetTime(105_000)),
+            "it ends the setpoints of the following minute"
+        );
+    }
+
     #[test]
     fn peer_extends_an_expiry_only_on_arrival_and_within_the_signed_lifetime() {
         let signed = Signed::new(build_setpoint(1, 0), &OPERATOR_SECRET);

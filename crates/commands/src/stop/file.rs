@@ -1,10 +1,10 @@
 //! The format of `stop.bin`: a prefix, the BLAKE3 hash of the rest, and the register.
 
-use super::migration::decode_dated_entries;
+use super::migration::{decode_dated_entries, decode_undated_stop};
 use super::order::OrderId;
 use super::register::{Changes, Register};
 use anyhow::{Context, Result, ensure};
-use nexbridge_types::FleetParameters;
+use nexbridge_types::{FleetParameters, FleetTime};
 
 const PREFIX: &[u8] = b"nexbridge stop orders v3\n";
 
@@ -14,6 +14,8 @@ pub struct StoredOrders {
     pub(super) register: Register,
     /// Of the orders that an earlier version has stored as valid without their keys.
     pub(super) trusted_ids: Vec<OrderId>,
+    /// The stop, with its date, that a gateway of version 0.3.0 has accepted and not yet compared with the fleet time.
+    pub(super) undated_stop: Option<(OrderId, FleetTime)>,
 }
 
 pub fn encode_register(register: &Register) -> Vec<u8> {
@@ -38,12 +40,16 @@ impl StoredOrders {
         );
         Ok(Self {
             register,
-            trusted_ids: Vec::new(),
+            ..Self::default()
         })
     }
 
     fn migrate_orders(content: &[u8], parameters: &FleetParameters) -> Result<Self> {
-        let mut stored = Self::default();
+        let mut stored = Self {
+            undated_stop: decode_undated_stop(content)
+                .map(|stop| (OrderId::from_order(&stop), stop.issued_at)),
+            ..Self::default()
+        };
         let register = &mut stored.register;
         register.keyring.apply_parameters(parameters);
         for (entry, is_trusted) in decode_dated_entries(content)? {

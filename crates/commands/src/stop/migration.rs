@@ -47,7 +47,6 @@ struct DatedEntry {
 /// Returns the entries of an earlier version's file, unverified, each with whether it was valid without its key.
 pub fn decode_dated_entries(content: &[u8]) -> postcard::Result<Vec<(Entry, bool)>> {
     let entries = match content.strip_prefix(PREFIX) {
-        // The fields after the entries served only to correct dates.
         Some(content) => postcard::take_from_bytes(content)?.0,
         None => vec![DatedEntry {
             order: postcard::from_bytes(content)?,
@@ -67,6 +66,14 @@ pub fn decode_dated_entries(content: &[u8]) -> postcard::Result<Vec<(Entry, bool
         (entry, dated.is_certified)
     };
     Ok(entries.into_iter().map(convert_entry).collect())
+}
+
+/// Reads the field after the entries. The later ones served only to correct dates.
+pub fn decode_undated_stop(content: &[u8]) -> Option<StopOrder> {
+    let content = content.strip_prefix(PREFIX)?;
+    let ((_, stop), _): ((Vec<DatedEntry>, Option<Signed<StopOrder>>), _) =
+        postcard::take_from_bytes(content).ok()?;
+    Some(stop?.value)
 }
 
 /// Whether an earlier version has stored the order.

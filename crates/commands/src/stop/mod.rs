@@ -111,6 +111,16 @@ impl StopService {
             for id in stored.trusted_ids {
                 (service.register).countersign_order(id, claim, signer, &mut changes);
             }
+            // With an acceptance, no earlier version's release ends it by its wrong date.
+            if let Some((id, time)) = stored.undated_stop {
+                let revision = parameters.revision;
+                (service.register).countersign_order(
+                    id,
+                    Claim::Accepted { revision, time },
+                    signer,
+                    &mut changes,
+                );
+            }
         }
         service.apply_changes(Instant::default(), changes);
         service
@@ -181,6 +191,15 @@ impl StopService {
             }
             Ok(()) if !self.summary.stops.is_empty() => Err(UnconfirmedOrder::NoMajority),
             outcome => outcome,
+        }
+    }
+
+    /// Succeeds if every order is on the disk.
+    pub fn check_storage(&self) -> Result<(), UnconfirmedOrder> {
+        if self.unstored_versions.is_empty() {
+            Ok(())
+        } else {
+            Err(UnconfirmedOrder::NotStored)
         }
     }
 

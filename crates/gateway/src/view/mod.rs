@@ -365,7 +365,7 @@ impl FleetView {
         self.is_time_established
             || self
                 .get_fresh_report(now)
-                .is_some_and(|report| report.holds_command || report.site_count > 0)
+                .is_some_and(|report| report.holds_command)
     }
 
     fn get_fresh_report(&self, now: Instant) -> Option<&RoundReport> {

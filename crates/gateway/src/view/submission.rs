@@ -236,7 +236,7 @@ mod tests {
     }
 
     #[test]
-    fn rebooted_gateway_takes_a_release_once_it_reaches_a_site() {
+    fn rebooted_gateway_takes_a_release_only_with_the_majority() {
         let (mut view, _) = start_gateway();
         let check_release = |view: &FleetView, sequence| {
             let release = Release {
@@ -249,9 +249,10 @@ mod tests {
                 .check_release(&release)
                 .is_ok()
         };
-        for (site_count, expected) in [(0, [false, false]), (1, [true, false])] {
+        for (holds_command, expected) in [(false, [false, false]), (true, [true, false])] {
             let report = RoundReport {
-                site_count,
+                site_count: 1,
+                holds_command,
                 ..RoundReport::default()
             };
             view.handle_event(Instant(0), &ServiceEvent::Round(report));
@@ -261,6 +262,19 @@ mod tests {
                 expected
             );
         }
+    }
+
+    /// A known issue: the clocks of a few sites may be slow, and the release would then revive a setpoint.
+    #[test]
+    #[should_panic(expected = "it takes no release")]
+    fn rebooted_gateway_with_few_sites_and_no_majority_takes_a_release() {
+        let (mut view, _) = start_gateway();
+        let report = RoundReport {
+            site_count: 1,
+            ..RoundReport::default()
+        };
+        view.handle_event(Instant(0), &ServiceEvent::Round(report));
+        assert!(view.has_fleet_time(Instant(0)), "it takes no release");
     }
 
     #[test]

@@ -162,3 +162,22 @@ fn stop_from_before_the_last_one_of_an_earlier_version_stays_released() {
     mesh.assert_stopped(false);
     assert_eq!(mesh.hosts[0].service.get_summary().stops, []);
 }
+
+/// A cut-off gateway of version 0.3.0 has rebooted with a slow clock, and has not had the fleet time since.
+#[test]
+fn stop_whose_date_release_0_3_0_has_yet_to_correct_outlasts_an_older_release() {
+    let stop = sign_stop(&FIRST, 10_000);
+    for undated_stop in [Some((&stop, None::<u8>)), None] {
+        let register = (
+            vec![(&stop, Vec::<u8>::new(), true)],
+            undated_stop,
+            None::<u8>,
+        );
+        let content = postcard::to_extend(&register, b"nexbridge stop orders v2\n".to_vec());
+        let mut mesh = Mesh::start(&[FIRST]);
+        mesh.restart_host(2, 1, content.ok());
+        mesh.restart_host(1, 1, encode_order(&sign_dated_release(&FIRST, 50_000)));
+        mesh.heal_partition();
+        mesh.assert_stopped(undated_stop.is_some());
+    }
+}

@@ -99,6 +99,18 @@ fn release_applies_at_once_and_is_delivered_only_with_most_sites() {
 }
 
 #[test]
+fn gateway_that_has_dropped_a_released_stop_reports_that_the_release_is_not_stored() {
+    let mut mesh = Mesh::start(&[FIRST]);
+    mesh.submit_stop(&ALL, &FIRST, 1);
+    mesh.hosts[0].is_disk_full = true;
+    mesh.submit_release(&ALL, &FIRST, 2);
+    let service = &mesh.hosts[0].service;
+    assert_eq!(service.get_summary().stops, []);
+    assert_eq!(service.check_storage(), Err(UnconfirmedOrder::NotStored));
+    assert_eq!(mesh.hosts[1].service.check_storage(), Ok(()));
+}
+
+#[test]
 fn neighbors_with_equal_orders_exchange_only_digests_and_those_without_any_nothing() {
     let mut mesh = Mesh::start(&[FIRST]);
     assert_eq!((mesh.sent_byte_count, &mesh.hosts[0].content), (0, &None));
