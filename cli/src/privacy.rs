@@ -103,7 +103,7 @@ fn run_audit(arguments: AuditArguments) -> Result<ExitCode> {
         Observer::Member => {
             let report = OutlierReport::measure(arguments.sites as usize, arguments.seed)?;
             write_report(&report, output_directory)?;
-            Ok(ExitCode::SUCCESS)
+            Ok(print_verdict(&report.list_failures()))
         }
         Observer::Hostile => {
             let report = HostileReport::measure(arguments.seed);

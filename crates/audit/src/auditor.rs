@@ -23,7 +23,7 @@ use std::time::Duration;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 const ROUTINE_INTERVAL: Duration = Duration::from_secs(300);
 /// An audit examines one of this many epochs, which is half of those that a node keeps.
-const CANDIDATE_EPOCH_COUNT: usize = 16;
+const CANDIDATE_EPOCH_COUNT: usize = 24;
 /// By this age, honest nodes have done all that they can in an unfinished epoch.
 const SETTLED_AGE: Duration = Duration::from_secs(4);
 

@@ -16,6 +16,8 @@ const CONFIRMATION_COUNT: usize = 4;
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Sites and meters may lag by this much, besides the age of a result.
 const MAX_LAG: Duration = Duration::from_secs(3);
+/// Exceeds the time from a loss of sites to the first result that is measured after their takeover.
+const MIN_MISMATCH_DURATION: Duration = Duration::from_secs(4);
 /// Two powers agree within this share of their magnitude, for losses and calibration,
 const RELATIVE_TOLERANCE: f64 = 0.01;
 /// plus this share of the fleet's rating.
@@ -54,10 +56,10 @@ struct Comparison {
     references: VecDeque<(Instant, Power)>,
     mismatch_count: usize,
     mismatch_started_at: Option<Instant>,
-    /// The references are samples and can miss the transient of a fault, so a mismatch must outlast `MAX_LAG`.
-    /// The size of that transient depends on charge levels, which the datagrams of an audit would reveal.
+    /// The references are samples and can miss the transient of a fault, so a mismatch must outlast
+    /// `MIN_MISMATCH_DURATION`. The size of that transient depends on charge levels, which an audit would reveal.
     is_mismatch_confirmed: bool,
-    /// The largest confirmed mismatch, until the powers agree while the range is too narrow to contain it.
+    /// The smallest confirmed mismatch, until the powers agree while the range is too narrow to contain it.
     unrefuted_error_w: Option<u64>,
     newest_confirmed_error_w: u64,
 }
@@ -90,10 +92,12 @@ impl Comparison {
         if error_w as f64 > tolerance_w {
             self.mismatch_count += 1;
             let started_at = *self.mismatch_started_at.get_or_insert(now);
-            self.is_mismatch_confirmed =
-                self.mismatch_count >= CONFIRMATION_COUNT && now - started_at > MAX_LAG;
+            self.is_mismatch_confirmed = self.mismatch_count >= CONFIRMATION_COUNT
+                && now - started_at > MIN_MISMATCH_DURATION;
             if self.is_mismatch_confirmed {
-                self.unrefuted_error_w = self.unrefuted_error_w.max(Some(error_w));
+                // A reference that lags behind a step exaggerates a few samples.
+                self.unrefuted_error_w =
+                    Some(self.unrefuted_error_w.unwrap_or(error_w).min(error_w));
                 self.newest_confirmed_error_w = error_w;
             }
         } else {

@@ -5,9 +5,9 @@
 
 use crate::SECONDS_PER_POINT_AT_1C;
 use crate::balance::*;
+use crate::lease::Lease;
 use crate::limits::PowerRange;
 use crate::offer::{Curve, KNOT_COUNT};
-use crate::schedule::Lease;
 use nexbridge_types::Power;
 
 /// In a balanced fleet, the share of the command at the two inner knots of each side, in W per Wh.

@@ -14,14 +14,15 @@ mod cover;
 mod device;
 mod disclosure;
 mod history;
+mod hold;
 mod knots;
+mod lease;
 mod limits;
 mod mean;
 mod meter;
 mod offer;
 mod quantity;
 pub mod ratio_lanes;
-mod reservation;
 mod schedule;
 mod slew;
 mod sustain;
@@ -31,6 +32,8 @@ mod tracker;
 
 pub use controller::{Controller, OfferRequest, StatusNoise};
 pub use device::{Device, READING_TIMEOUT};
+pub use hold::{HOLD_COUNT, Hold, OwnHold};
+pub use lease::{Lease, LeaseTimes};
 pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use meter::READING_AGE;
 pub use offer::{
@@ -38,10 +41,9 @@ pub use offer::{
     list_lane_indexes,
 };
 pub use quantity::OfferQuantity;
-pub use reservation::Reservation;
-pub use schedule::Lease;
+pub use schedule::Schedule;
 pub use sustain::{compute_noise_bound, discount_sustainable_power};
-pub use timing::LeaseTiming;
+pub use timing::{INSTANT_MARGIN, LeaseTiming, MAX_TRANSIENT};
 pub use topic::Topic;
 
 /// A power of 1 W per Wh of capacity moves the charge level by one point in this time.

@@ -243,7 +243,7 @@ impl FleetTotals {
     }
 
     /// Limits `target` to what the counted sites offer.
-    pub(crate) fn clamp_power(&self, target: Power) -> Power {
+    pub fn clamp_power(&self, target: Power) -> Power {
         let get_knot = |knot: usize| Power(self.unit.decode(self.lanes[knot]));
         target.max(get_knot(0)).min(get_knot(KNOT_COUNT - 1))
     }

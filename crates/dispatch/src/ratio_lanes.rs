@@ -4,8 +4,8 @@
 //! averages over every instance of a day, so the masks far exceed what they hide. See
 //! `journal/ratio-consensus.md`.
 
+use crate::lease::Lease;
 use crate::offer::*;
-use crate::schedule::Lease;
 use nexbridge_types::FleetParameters;
 
 /// The mask of the mean's stored energy, in capacities. It hides a level from 2,880 instances a day.
@@ -104,7 +104,7 @@ pub fn estimate_diffusion_error(sums: &[f64], check_sum: f64, parameters: &Fleet
 /// poorly connected site may be further off, because its error counts only with its own share.
 ///
 /// `sums` are the node's estimates. In an island each site's share is larger, and the islands share the
-/// tolerance, so one with under half of the sites gets the bound of a fleet of twice its size.
+/// tolerance, so each gets the bound of a fleet of its own size.
 pub fn compute_max_diffusion_error(
     sums: &[f64],
     parameters: &FleetParameters,
@@ -112,7 +112,7 @@ pub fn compute_max_diffusion_error(
 ) -> f64 {
     let enrolled_count = f64::from(parameters.site_count.max(1));
     let estimated_count = decode_sum(sums, SITE_COUNT_LANE, parameters);
-    let site_count = (2.0 * estimated_count).max(1.0).min(enrolled_count);
+    let site_count = estimated_count.max(1.0).min(enrolled_count);
     let unit_wh = LaneUnit::from_parameters(parameters).decode(1) as f64;
     let mask_w = POWER_MASK_C_RATE * compute_mean_capacity(parameters) * unit_wh;
     let floor_w = crate::slew::RATING_TOLERANCE * parameters.total_rating.0 as f64 * site_count

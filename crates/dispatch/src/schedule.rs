@@ -4,9 +4,8 @@
 //! only on the time and on what the announcements state, so the sum over all sites is the same mean of
 //! the targets and of zero. A site that hears nothing more still changes its power with all others.
 
-use crate::offer::{FleetTotals, Offer};
-use crate::reservation::Reservation;
-use crate::timing::LeaseTiming;
+use crate::lease::{Lease, LeaseTimes, find_grid_instant};
+use crate::timing::INSTANT_MARGIN;
 use nexbridge_types::{GatewaySet, Instant, Power};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,130 +13,86 @@ use std::time::Duration;
 /// Far more than overlap when announcements come once per period.
 const MAX_LEASE_COUNT: usize = 32;
 
-/// The permission to use an epoch's totals. Its instants are on this site's clock.
-#[derive(Clone, Copy)]
-pub struct Lease {
-    /// Orders the leases of successive announcements.
-    pub announced_at: Instant,
-    pub start: Instant,
-    pub timing: LeaseTiming,
-    /// Whether the sites' powers no longer sum to the previous lease's target, which shortens the ramp.
-    pub is_interrupted: bool,
-    pub totals: FleetTotals,
-    /// This site's term of `totals`: [`Offer::EMPTY`] if they omit it.
-    pub offer: Offer,
-    /// The gateways that `totals` count. Empty unless a gateway has signed the lease.
-    pub gateways: GatewaySet,
-    /// Whether `gateways` are a quorum. Otherwise the lease's target is zero.
-    pub holds_command: bool,
-    /// What is left to sites which `totals` omit, but whose leases may not have ended.
-    pub reservation: Reservation,
-}
-
-impl Lease {
-    /// When the ramp to 0 W starts, unless a later lease has started.
-    pub fn get_end(&self) -> Instant {
-        self.announced_at + self.timing.get_length()
-    }
-
-    pub fn get_target(&self, command: Power) -> Power {
-        if self.holds_command {
-            command - self.reservation.compute_power(command)
-        } else {
-            Power::ZERO
-        }
-    }
-
-    /// Returns this node's term of the reservation for the sites that an epoch omits. The initiator adds the
-    /// power of all sites, and each site subtracts its own.
-    pub fn compute_reservation_term(&self, is_initiator: bool) -> Reservation {
-        let (command, totals) = (self.reservation.command, &self.totals);
-        let compute_term = |target| match (self.holds_command, is_initiator) {
-            (false, _) => Power::ZERO,
-            (true, false) => -totals.compute_site_power(&self.offer, target),
-            (true, true) => totals.clamp_power(target),
-        };
-        Reservation {
-            command,
-            power: compute_term(self.get_target(command)),
-            lowest_power: compute_term(Power(i64::MIN)),
-            highest_power: compute_term(Power(i64::MAX)),
-        }
-    }
-
-    fn build_ramp(&self) -> Ramp<'_> {
-        let duration = if self.is_interrupted {
-            self.timing.get_switch_duration()
-        } else {
-            self.timing.get_ramp_duration()
-        };
-        Ramp {
-            destination: Some(self),
-            start: self.start,
-            duration,
-            step_interval: self.timing.get_step_interval(self.totals.get_site_count()),
-        }
-    }
-
-    fn build_final_ramp(&self) -> Ramp<'_> {
-        // On a slow mesh an island's lease ends before that of a merge can start. Its flows sum to zero at
-        // any weight, so nothing requires a fast ramp and its errors.
-        let duration = if self.holds_command || self.timing.ends_within_transient() {
-            self.timing.get_switch_duration()
-        } else {
-            self.timing.latency * 2
-        };
-        Ramp {
-            destination: None,
-            start: self.get_end(),
-            duration,
-            ..self.build_ramp()
-        }
-    }
-}
-
 /// A change from whatever the site delivers to a lease, or to 0 W.
 struct Ramp<'a> {
     destination: Option<&'a Lease>,
     start: Instant,
     duration: Duration,
-    step_interval: Duration,
+    /// Those of the lease that starts or ends.
+    times: &'a LeaseTimes,
 }
 
-impl Ramp<'_> {
+impl<'a> Ramp<'a> {
+    fn from_start(lease: &'a Lease) -> Self {
+        Self {
+            destination: Some(lease),
+            start: lease.times.start,
+            duration: lease.times.ramp_duration,
+            times: &lease.times,
+        }
+    }
+
+    fn from_end(lease: &'a Lease) -> Self {
+        Self {
+            destination: None,
+            start: lease.times.end,
+            duration: lease.times.final_ramp_duration,
+            times: &lease.times,
+        }
+    }
+
     /// The first step is at `start`.
     fn compute_weight(&self, time: Instant) -> f64 {
-        let elapsed = time - self.start + self.step_interval;
+        let elapsed = time - self.start + self.times.step_interval;
         elapsed.div_duration_f64(self.duration).min(1.0)
     }
 
-    fn find_last_step(&self, time: Instant) -> Instant {
-        let remainder_ns = (time - self.start).as_nanos() % self.step_interval.as_nanos();
-        Instant(time.0 - (remainder_ns / 1_000) as u64)
+    /// The same one step behind, so that the ramp does not start with a jump.
+    fn compute_continuous_weight(&self, time: Instant) -> f64 {
+        (time - self.start).div_duration_f64(self.duration).min(1.0)
+    }
+
+    /// Iterates over the instants from `start` on at which the destination's holds may end.
+    fn iterate_hold_ends(&self) -> impl Iterator<Item = Instant> {
+        let holds = self
+            .destination
+            .into_iter()
+            .flat_map(|lease| (lease.holds.into_iter()).chain(lease.own_hold.map(|own| own.hold)));
+        let ends = holds.flat_map(|hold| [hold.earliest_end, hold.latest_end]);
+        ends.filter(|end| *end >= self.start)
     }
 }
 
-#[derive(Default)]
-pub(crate) struct Schedule {
+#[derive(Clone, Default)]
+pub struct Schedule {
     /// In the order of their announcements.
     leases: VecDeque<Lease>,
 }
 
 impl Schedule {
     /// Takes leases in any order. One with the `announced_at` of another replaces it.
-    pub(crate) fn insert_lease(&mut self, now: Instant, lease: Lease) {
+    pub fn insert_lease(&mut self, now: Instant, lease: Lease) {
         self.remove_lease(lease.announced_at);
+        // The survivors count on this site's power until `lease` starts, even if it has since heard an island's lease.
+        if lease.own_hold.is_some() {
+            (self.leases).retain(|other| {
+                other.times.start <= now || other.holds_command == lease.holds_command
+            });
+            if self.get_newest_lease(now).is_some() {
+                self.extend_lease(lease.times.start);
+            }
+        }
         let index = (self.leases).partition_point(|other| other.announced_at < lease.announced_at);
         self.leases.insert(index, lease);
         // A lease cancels the earlier ones that would start after it.
         for index in (1..self.leases.len()).rev() {
-            if self.leases[index - 1].start >= self.leases[index].start {
+            if self.leases[index - 1].times.start >= self.leases[index].times.start {
                 self.leases.remove(index - 1);
             }
         }
         // An offer reports the power at the start of its epoch, which is less than a lease ago.
         let is_complete = |lease: &Lease| {
-            lease.start + lease.build_ramp().duration + lease.timing.get_length() <= now
+            lease.times.start + lease.times.ramp_duration + lease.timing.get_length() <= now
         };
         let first_needed = self.leases.iter().rposition(is_complete).unwrap_or(0);
         let excess_count = self.leases.len().saturating_sub(MAX_LEASE_COUNT);
@@ -146,6 +101,13 @@ impl Schedule {
 
     pub(crate) fn remove_lease(&mut self, announced_at: Instant) {
         (self.leases).retain(|lease| lease.announced_at != announced_at);
+    }
+
+    /// Postpones the end of the newest lease to `end`.
+    pub fn extend_lease(&mut self, end: Instant) {
+        if let Some(lease) = self.leases.back_mut() {
+            lease.times.end = lease.times.end.max(end);
+        }
     }
 
     pub(crate) fn clear(&mut self) {
@@ -159,8 +121,13 @@ impl Schedule {
     }
 
     /// The newest lease, which may not have started, unless it has ended at `time`.
-    pub(crate) fn get_newest_lease(&self, time: Instant) -> Option<&Lease> {
-        self.leases.back().filter(|lease| time < lease.get_end())
+    pub fn get_newest_lease(&self, time: Instant) -> Option<&Lease> {
+        self.leases.back().filter(|lease| time < lease.times.end)
+    }
+
+    /// The lease toward which the site's power moves at `time`.
+    pub fn find_running_lease(&self, time: Instant) -> Option<&Lease> {
+        self.iterate_started_ramps(time).next()?.destination
     }
 
     /// In the order of their starts.
@@ -169,30 +136,58 @@ impl Schedule {
             let successor = self.leases.get(index + 1);
             // An initiator may start a lease exactly at the end of the previous one. The margin keeps
             // sites from disagreeing about that.
-            let latest_start = lease.get_end() + lease.timing.get_switch_duration() / 2;
-            let ends = successor.is_none_or(|successor| successor.start > latest_start);
-            std::iter::once(lease.build_ramp()).chain(ends.then(|| lease.build_final_ramp()))
+            let latest_start =
+                lease.times.end + INSTANT_MARGIN.max(lease.timing.get_switch_duration() / 2);
+            let ends = successor.is_none_or(|successor| successor.times.start > latest_start);
+            std::iter::once(Ramp::from_start(lease)).chain(ends.then(|| Ramp::from_end(lease)))
         })
     }
 
-    /// Returns the last instant up to `time` of the grid on which all sites write.
-    pub(crate) fn find_last_step(&self, time: Instant) -> Option<Instant> {
-        let newest = self.iterate_ramps().rfind(|ramp| ramp.start <= time)?;
-        Some(newest.find_last_step(time))
+    fn iterate_started_ramps(&self, time: Instant) -> impl Iterator<Item = Ramp<'_>> {
+        self.iterate_ramps()
+            .rev()
+            .filter(move |ramp| ramp.start <= time)
     }
 
-    /// Returns the first instant of that grid after `time`.
+    /// Returns the last instant up to `time` at which all sites may change their power: the start of a ramp, one of
+    /// its steps, or the end of a hold.
+    pub(crate) fn find_last_step(&self, time: Instant) -> Option<Instant> {
+        let newest = self.iterate_started_ramps(time).next()?;
+        let hold_ends = newest.iterate_hold_ends().filter(|end| *end <= time);
+        hold_ends
+            .chain([newest.start, newest.times.find_last_step(time)])
+            .max()
+    }
+
+    /// Returns the first such instant after `time`.
     pub(crate) fn find_next_step(&self, time: Instant) -> Option<Instant> {
-        let mut next_step = None;
-        for ramp in self.iterate_ramps() {
-            if ramp.start > time {
-                return Some(next_step.map_or(ramp.start, |step: Instant| step.min(ramp.start)));
-            }
-            // The added microsecond covers the truncation of the interval.
-            next_step =
-                Some(ramp.find_last_step(time) + ramp.step_interval + Duration::from_micros(1));
-        }
-        next_step
+        let step = self.iterate_started_ramps(time).next().and_then(|newest| {
+            let step = newest.times.find_last_step(time) + newest.times.step_interval;
+            (newest.iterate_hold_ends().filter(|end| *end > time))
+                .chain([step])
+                .min()
+        });
+        self.align_with_next_start(time, step)
+    }
+
+    /// Returns the first instant after `time` at which all sites restart their revert timers.
+    pub(crate) fn find_next_renewal(&self, time: Instant) -> Option<Instant> {
+        let lease = self.leases.back()?;
+        let period = lease.timing.period;
+        let renewal_at = find_grid_instant(lease.times.renewal_at, period, time) + period;
+        // The ramps' own estimate of that instant spares a second write.
+        let step = self.find_next_step(renewal_at - INSTANT_MARGIN);
+        Some(
+            step.filter(|step| time < *step && *step < renewal_at + INSTANT_MARGIN)
+                .unwrap_or(renewal_at),
+        )
+    }
+
+    /// Returns the start of the first ramp after `time`, unless `step` is distinctly earlier.
+    fn align_with_next_start(&self, time: Instant, step: Option<Instant>) -> Option<Instant> {
+        let mut starts = self.iterate_ramps().map(|ramp| ramp.start);
+        let start = starts.find(|start| *start > time);
+        (step.filter(|step| start.is_none_or(|start| *step + INSTANT_MARGIN < start))).or(start)
     }
 
     /// Returns the rate in W/s at which the newest lease changes the site's power, if the leases are recent and
@@ -204,7 +199,7 @@ impl Schedule {
             return 0.0;
         };
         let period = newest.timing.period;
-        let is_regular = !(self.leases.iter().rev().take(2)).any(|lease| lease.is_interrupted)
+        let is_regular = !(self.leases.iter().rev().take(2)).any(|lease| lease.is_switch())
             && newest.holds_command == previous.holds_command
             && newest.totals.get_site_count() == previous.totals.get_site_count()
             && now - previous.announced_at < 5 * period;
@@ -224,32 +219,55 @@ impl Schedule {
 
     /// Returns the weighted mean at `time` of the site's power under each lease, and of zero.
     pub(crate) fn interpolate_power(&self, time: Instant, command: Power) -> Power {
-        self.blend_leases(time, command, |ramp| ramp.compute_weight(time))
+        self.blend_leases(time, Ramp::compute_weight, |lease| {
+            lease.compute_site_power(time, command)
+        })
     }
 
     /// The same with each ramp one step behind. None then starts with a jump, so sites that disagree slightly about
     /// `time` still have powers that cancel.
-    pub(crate) fn compute_continuous_power(&self, time: Instant, command: Power) -> Power {
-        self.blend_leases(time, command, |ramp| {
-            (time - ramp.start).div_duration_f64(ramp.duration).min(1.0)
+    pub fn compute_continuous_power(&self, time: Instant, command: Power) -> Power {
+        self.blend_leases(time, Ramp::compute_continuous_weight, |lease| {
+            lease.compute_site_power(time, command)
         })
     }
 
-    fn blend_leases(
-        &self,
+    /// Returns the site's share of `command` at `time`, or after a switch that is announced, as if no site held
+    /// any power.
+    pub fn compute_share(&self, time: Instant, command: Power) -> Power {
+        self.blend_shares(time, |lease| {
+            (lease.totals).compute_site_power(&lease.offer, lease.get_target(command))
+        })
+    }
+
+    /// Returns the sum of [`Self::compute_share`] over all sites that the leases count.
+    pub fn compute_total_share(&self, time: Instant, command: Power) -> Power {
+        self.blend_shares(time, |lease| {
+            lease.totals.clamp_power(lease.get_target(command))
+        })
+    }
+
+    fn blend_shares(&self, time: Instant, compute_power: impl Fn(&Lease) -> Power) -> Power {
+        let switch = self.leases.iter().rfind(|lease| lease.is_switch());
+        let time = switch.map_or(time, |lease| {
+            time.max(lease.times.start + lease.times.ramp_duration)
+        });
+        self.blend_leases(time, Ramp::compute_continuous_weight, compute_power)
+    }
+
+    fn blend_leases<'a>(
+        &'a self,
         time: Instant,
-        command: Power,
-        get_weight: impl Fn(&Ramp) -> f64,
+        compute_weight: impl Fn(&Ramp<'a>, Instant) -> f64,
+        compute_power: impl Fn(&Lease) -> Power,
     ) -> Power {
         // Each ramp takes its weight from the earlier ones, the oldest first.
         let (mut power, mut assigned_weight) = (0.0, 0.0);
-        for ramp in self.iterate_ramps().rev().filter(|ramp| ramp.start <= time) {
-            let weight = (get_weight(&ramp) - assigned_weight).max(0.0);
+        for ramp in self.iterate_started_ramps(time) {
+            let weight = (compute_weight(&ramp, time) - assigned_weight).max(0.0);
             assigned_weight += weight;
             if let Some(lease) = ramp.destination.filter(|_| weight > 0.0) {
-                let cleared =
-                    (lease.totals).compute_site_power(&lease.offer, lease.get_target(command));
-                power += weight * cleared.0 as f64;
+                power += weight * compute_power(lease).0 as f64;
             }
         }
         Power(power.round() as i64)
@@ -260,6 +278,7 @@ impl Schedule {
 mod tests {
     use super::*;
     use crate::offer::*;
+    use crate::timing::LeaseTiming;
     use rand::seq::SliceRandom;
     use rand::{Rng, SeedableRng};
 
@@ -285,17 +304,13 @@ mod tests {
         });
         let announced_at = Instant(announced_ms * 1_000);
         let start = announced_at + Duration::from_millis(rng.random_range(300..1_200));
-        let is_interrupted = rng.random_bool(0.3);
-        offers.map(|offer| Lease {
-            announced_at,
-            start,
-            timing: LeaseTiming::new(Duration::from_millis(750), Duration::from_millis(500)),
-            is_interrupted,
-            totals,
-            offer,
-            gateways: GatewaySet(1),
-            holds_command: true,
-            reservation: Default::default(),
+        let is_switch = rng.random_bool(0.3);
+        let timing = LeaseTiming::new(Duration::from_millis(750), Duration::from_millis(500));
+        offers.map(|offer| {
+            let mut lease = Lease::new(announced_at, timing, totals, offer);
+            lease.times.end = announced_at + Duration::from_millis(2_475);
+            lease.times.renewal_at = start;
+            lease.with_start(start, is_switch)
         })
     }
 

@@ -32,7 +32,7 @@ const MAX_SIZE_GAIN: f64 = 4.0;
 /// absorb the changes of several others, so the fleet's ramp delay counts this many times.
 const ABSORPTION_FACTOR: f64 = 6.0;
 /// The start of balancing takes this time at this step interval. Coarser steps cause larger errors, so it
-/// takes 16 s at 4,000 sites. See `journal/leases.md`.
+/// takes 19 s at 4,000 sites. See `journal/leases.md`.
 const START_RAMP_TIME_S: f64 = 6.0;
 const START_STEP_INTERVAL_S: f64 = 0.05;
 /// The bound on the sum of the changes that the sites have yet to write, as shares of the tolerance's floor
@@ -58,9 +58,7 @@ impl SlewBudget {
     pub(crate) fn new(totals: &FleetTotals, target: Power, timing: LeaseTiming) -> Self {
         let fleet_curve = totals.get_curve();
         let clearing_point = totals.find_clearing_point(target);
-        // An empty fleet offers no discharge power, so its charge power stands in for the rating.
-        let rating = fleet_curve[KNOT_COUNT - 1].max(-fleet_curve[0] / 2.0);
-        let tolerance_floor = (rating * RATING_TOLERANCE).max(1.0);
+        let tolerance_floor = totals.compute_tolerance_floor();
         let power = clearing_point.interpolate(&fleet_curve);
         Self {
             fleet_curve,
@@ -70,11 +68,9 @@ impl SlewBudget {
             tolerance_floor,
             site_count: f64::from(totals.get_site_count().max(1)),
             fleet_demand: totals.get_slew_demand(),
-            gain: compute_gain(timing, totals.get_site_count().max(1))
+            gain: compute_gain(timing, totals)
                 .min(timing.period.as_secs_f64() / (ABSORPTION_FACTOR * totals.get_ramp_delay_s())),
-            step_interval_s: timing
-                .get_step_interval(totals.get_site_count())
-                .as_secs_f64(),
+            step_interval_s: timing.get_step_interval(totals).as_secs_f64(),
         }
     }
 
@@ -152,10 +148,26 @@ impl SlewBudget {
     }
 }
 
+impl FleetTotals {
+    /// Returns the tolerance of the fleet's power at a target of zero, in W.
+    fn compute_tolerance_floor(&self) -> f64 {
+        let curve = self.get_curve();
+        // An empty fleet offers no discharge power, so its charge power stands in for the rating.
+        let rating = curve[KNOT_COUNT - 1].max(-curve[0] / 2.0);
+        (rating * RATING_TOLERANCE).max(1.0)
+    }
+
+    /// Whether an `error` of the fleet's power endangers the tolerance of `target`.
+    pub fn is_significant_error(&self, error: Power, target: Power) -> bool {
+        let tolerance = POWER_TOLERANCE * self.clamp_power(target).0.abs() as f64;
+        error.0.abs() as f64 > tolerance.max(self.compute_tolerance_floor()) / 2.0
+    }
+}
+
 /// Returns the factor by which the steps of a ramp and the precision of their instants scale the budgets.
-fn compute_gain(timing: LeaseTiming, site_count: u32) -> f64 {
-    let step_count = (timing.period).div_duration_f64(timing.get_step_interval(site_count));
-    let size_gain = (NOMINAL_SITE_COUNT / f64::from(site_count))
+fn compute_gain(timing: LeaseTiming, totals: &FleetTotals) -> f64 {
+    let step_count = (timing.period).div_duration_f64(timing.get_step_interval(totals));
+    let size_gain = (NOMINAL_SITE_COUNT / f64::from(totals.get_site_count().max(1)))
         .powf(SIZE_GAIN_EXPONENT)
         .clamp(1.0, MAX_SIZE_GAIN);
     step_count * size_gain / (timing.latency.as_secs_f64() / NOMINAL_LATENCY_S).max(1.0)

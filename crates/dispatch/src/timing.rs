@@ -1,22 +1,34 @@
-//! Every time of a lease, derived from the measured latency of the mesh.
+//! The times from which an initiator builds its leases, derived from the measured latency of the mesh.
 
-use nexbridge_types::battery::REVERT_TIMEOUT;
+use crate::lease::LeaseTimes;
+use crate::offer::FleetTotals;
+use nexbridge_types::Instant;
+use nexbridge_types::battery::{MAX_RENEWAL_INTERVAL, REVERT_TIMEOUT};
 use std::time::Duration;
 
 /// For 3 s after a fault, the fleet's power may be outside the range of its commands. Inverters need the
 /// rest to settle.
-const MAX_TRANSIENT: Duration = Duration::from_millis(2_600);
+pub const MAX_TRANSIENT: Duration = Duration::from_millis(2_600);
 /// An announcement crosses the mesh once and an epoch twice, so this share of the latency includes a margin.
 const LEAD_SHARE: f64 = 0.6;
 /// The period grows with the latency so that about this many epochs are unfinished at most. Without
 /// that, an overloaded fleet starts epochs faster than it finishes them and never recovers.
 const UNFINISHED_EPOCH_COUNT: u32 = 3;
 const MAX_STRETCHED_PERIOD: Duration = Duration::from_secs(3);
-/// During a ramp the whole fleet makes at most 10,000 writes a second, and one site 20.
-const STEP_INTERVAL_PER_SITE: Duration = Duration::from_micros(100);
+/// Each write restarts a revert timer, so the survivors know a dead site's last one only if there is one per
+/// period. A smaller fleet needs finer steps, because one site's step is a larger part of its tolerance.
+const STEP_INTERVAL_PER_SITE: Duration = Duration::from_micros(600);
+/// The same while more than this share of the sites is unbalanced. Coarser steps would cost 1,000 sites 6 s of the
+/// balance deadline.
+const BALANCING_STEP_INTERVAL_PER_SITE: Duration = Duration::from_micros(100);
+const MIN_BALANCING_SHARE: f64 = 0.01;
 const MIN_STEP_INTERVAL: Duration = Duration::from_millis(50);
-/// A write may be late by the other half of the revert timeout.
-pub(crate) const MAX_WRITE_INTERVAL: Duration = REVERT_TIMEOUT.checked_div(2).unwrap();
+/// Exceeds the difference between a site's estimates of one instant from two announcements.
+pub const INSTANT_MARGIN: Duration = Duration::from_millis(20);
+/// A lease outlasts its period by this multiple of the latency, in which another gateway can renew it.
+const SUCCESSION_LATENCY_FACTOR: f64 = 1.5;
+/// An announcement may be this late at any latency. At the default period, a lease then lasts the revert timeout.
+const MIN_LATENESS: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LeaseTiming {
@@ -55,49 +67,75 @@ impl LeaseTiming {
         self.period * 2
     }
 
-    /// The duration of the ramp after an interruption, and of the one to 0 W at the end of a lease. The
+    /// The duration of a *switch*, which is a quick ramp, and of the one to 0 W at the end of a lease. The
     /// sites' disagreement about its start grows with the latency too.
     pub fn get_switch_duration(self) -> Duration {
         self.latency / 4
     }
 
-    /// The time from the announcement of a lease to its end, by when the next one has started.
+    pub fn select_ramp_duration(self, is_switch: bool) -> Duration {
+        if is_switch {
+            self.get_switch_duration()
+        } else {
+            self.get_ramp_duration()
+        }
+    }
+
+    /// The duration of the ramp to 0 W. On a slow mesh an island's lease ends before that of a merge can start.
+    /// Its flows sum to zero at any weight, so nothing requires a fast ramp and its errors.
+    pub fn select_final_ramp_duration(self, holds_command: bool) -> Duration {
+        if holds_command || self.get_min_length() + self.get_switch_duration() <= MAX_TRANSIENT {
+            self.get_switch_duration()
+        } else {
+            self.latency * 2
+        }
+    }
+
+    /// The least time from a regular announcement to the end of its lease, by when the next one has started.
+    pub fn get_min_length(self) -> Duration {
+        let succession_time = self.latency.mul_f64(SUCCESSION_LATENCY_FACTOR);
+        self.period
+            + succession_time
+                .max(self.get_regular_lead())
+                .max(MIN_LATENESS)
+    }
+
+    /// The usual length of a lease. A cut-off site then stops when the inverter of a dead one reverts.
     pub fn get_length(self) -> Duration {
-        let needed = self.period + self.latency.max(self.get_regular_lead());
-        needed.max(MAX_TRANSIENT.saturating_sub(self.get_switch_duration()))
+        self.get_min_length().max(REVERT_TIMEOUT)
     }
 
-    /// The latest start of a takeover that is complete within `MAX_TRANSIENT`, after the start of the first
-    /// epoch that the lost sites have missed. The fault may be a whole period older than that epoch.
-    pub fn get_takeover_deadline(self) -> Duration {
-        MAX_TRANSIENT.saturating_sub(self.period + self.get_switch_duration())
+    /// The spacing of the instants at which sites write. It divides the period, so that successive leases share
+    /// one grid.
+    pub(crate) fn get_step_interval(self, totals: &FleetTotals) -> Duration {
+        let interval_per_site = if totals.get_unbalanced_share() > MIN_BALANCING_SHARE {
+            BALANCING_STEP_INTERVAL_PER_SITE
+        } else {
+            STEP_INTERVAL_PER_SITE
+        };
+        let shortest = MIN_STEP_INTERVAL.max(interval_per_site * totals.get_site_count());
+        let step_count = (self.period.div_duration_f64(shortest).floor())
+            .max(self.period.div_duration_f64(MAX_RENEWAL_INTERVAL).ceil());
+        self.period / (step_count as u32).max(1)
     }
 
-    /// Whether a site that a fault cuts off is at 0 W within `MAX_TRANSIENT`, whatever it hears.
-    pub fn ends_within_transient(self) -> bool {
-        self.get_length() + self.get_switch_duration() <= MAX_TRANSIENT
-    }
-
-    /// The spacing of the instants at which sites write. It divides half a period, so that successive
-    /// leases share one grid.
-    pub(crate) fn get_step_interval(self, site_count: u32) -> Duration {
-        let half_period = self.period / 2;
-        let shortest = MIN_STEP_INTERVAL.max(STEP_INTERVAL_PER_SITE * site_count);
-        let step_count = (half_period.div_duration_f64(shortest).floor())
-            .max(half_period.div_duration_f64(MAX_WRITE_INTERVAL).ceil());
-        half_period / (step_count as u32).max(1)
-    }
-
-    /// The time from the start of an epoch that a dead site has missed until its inverter has reverted.
-    /// The site died before the announcement's lead had passed, so it last wrote one step earlier.
-    pub fn get_revert_delay(self, site_count: u32) -> Duration {
-        self.get_lead() + REVERT_TIMEOUT - self.get_step_interval(site_count)
+    /// Returns the times of a lease of the usual length that holds the command, with a regular ramp from `start`.
+    pub fn build_times(self, start: Instant, totals: &FleetTotals) -> LeaseTimes {
+        LeaseTimes {
+            start,
+            ramp_duration: self.get_ramp_duration(),
+            end: start + self.get_length(),
+            final_ramp_duration: self.get_switch_duration(),
+            renewal_at: start,
+            step_interval: self.get_step_interval(totals),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{LANE_COUNT, LaneUnit, SITE_COUNT_LANE, Topic};
 
     #[test]
     fn next_lease_starts_before_the_end_and_steps_renew_the_inverter_at_any_latency() {
@@ -107,7 +145,13 @@ mod tests {
                 let timing = LeaseTiming::new(period, latency);
                 assert!(timing.period + timing.get_regular_lead() <= timing.get_length());
                 for site_count in [1, 4_000, 100_000] {
-                    assert!(timing.get_step_interval(site_count) <= MAX_WRITE_INTERVAL);
+                    let mut totals = FleetTotals {
+                        lanes: [0; LANE_COUNT],
+                        unit: LaneUnit { exponent: 0 },
+                        topic: Topic::NONE,
+                    };
+                    totals.lanes[SITE_COUNT_LANE] = site_count;
+                    assert!(timing.get_step_interval(&totals) <= MAX_RENEWAL_INTERVAL);
                 }
             }
         }

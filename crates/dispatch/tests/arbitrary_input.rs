@@ -3,9 +3,7 @@
 use nexbridge_dispatch::{
     Controller, FleetTotals, LANE_COUNT, LaneUnit, Lease, LeaseTiming, OfferRequest, Topic,
 };
-use nexbridge_types::{
-    BatteryReading, Energy, GatewaySet, Instant, Nameplate, OffsetCharge, Power,
-};
+use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, OffsetCharge, Power};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use std::time::Duration;
@@ -41,16 +39,17 @@ proptest! {
         let (max_charge, max_discharge) = (Power(max_charge), Power(max_discharge));
         let mut controller = Controller::new(Nameplate { capacity: Energy(capacity), max_charge, max_discharge });
         let (mut now, period) = (Instant(0), Duration::from_millis(500));
+        controller.handle_stop_order();
         controller.handle_setpoint(now);
         for ((lanes, exponent), reading, target, repeat_count) in rounds {
             let totals = FleetTotals { topic: Topic::select_for_epoch(0), lanes, unit: LaneUnit { exponent } };
             for _ in 0..repeat_count {
-                now += period;
+                now += 2 * period;
                 controller.handle_reading(now, Some(reading));
                 let timing = LeaseTiming::new(period, period * repeat_count.pow(3) as u32);
                 let request = OfferRequest { unit: totals.unit, timing, started_at: now, continuity_until: now, is_permitted: true };
                 let offer = controller.build_offer(now, request, Power(target));
-                controller.handle_lease(now, Lease { announced_at: now, start: now, timing, is_interrupted: repeat_count == 1, totals, offer, gateways: GatewaySet(1), holds_command: true, reservation: Default::default() });
+                controller.handle_lease(now, Lease::new(now, timing, totals, offer).with_start(now, repeat_count == 1));
                 totals.build_report(Power(target));
                 let written = controller.poll_write(now, Power(target)).expect("a renewal is due");
                 prop_assert!((-max_charge..=max_discharge).contains(&written));

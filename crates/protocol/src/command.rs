@@ -2,33 +2,62 @@
 
 use crate::flood::Flood;
 use crate::wire::announcement::EpochId;
-use nexbridge_dispatch::{Controller, Lease, LeaseTiming, Offer, OfferRequest, Reservation, Topic};
+use nexbridge_dispatch::{
+    Controller, FleetTotals, HOLD_COUNT, Hold, Lease, LeaseTimes, LeaseTiming, Offer, OfferRequest,
+    OwnHold, Schedule, Topic,
+};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{
-    BatteryReading, FleetParameters, GatewaySet, Instant, Power, RoundReport, ServiceEvent,
+    BatteryReading, FleetParameters, GatewaySet, Instant, NodeId, Power, RoundReport, ServiceEvent,
     StopState,
 };
+use std::borrow::Cow;
 use std::ops::Range;
+use std::time::Duration;
+
+/// One result may be renewed for much longer, and a renewal is no event.
+const MAX_ROUND_AGE: Duration = Duration::from_secs(5);
+
+/// Where a lease comes from.
+#[derive(Clone, Copy)]
+pub struct LeaseOrigin {
+    pub result_id: EpochId,
+    pub initiator: NodeId,
+    pub membership_digest: i32,
+}
 
 /// What rounds need to know about a lease, whether or not it counts this node.
 #[derive(Clone, Copy)]
 pub struct HeldLease {
     pub result_id: EpochId,
+    pub initiator: NodeId,
+    pub membership_digest: i32,
     pub announced_at: Instant,
+    pub times: LeaseTimes,
     pub timing: LeaseTiming,
-    pub site_count: u32,
+    pub totals: FleetTotals,
+    pub holds: [Hold; HOLD_COUNT],
     pub gateways: GatewaySet,
     /// As of the lease's arrival.
     pub has_quorum: bool,
 }
 
 impl HeldLease {
+    pub fn get_site_count(&self) -> u32 {
+        self.totals.get_site_count()
+    }
+
     pub fn counts_most_sites(&self, parameters: &FleetParameters) -> bool {
-        self.site_count > parameters.site_count / 2
+        self.get_site_count() > parameters.site_count / 2
     }
 
     pub fn get_end(&self) -> Instant {
-        self.announced_at + self.timing.get_length()
+        self.times.end
+    }
+
+    /// Returns the last renewal of the revert timers of a site that has answered the announcement.
+    pub fn get_confirmed_renewal(&self) -> Instant {
+        self.times.renewal_at - self.timing.period
     }
 }
 
@@ -43,14 +72,17 @@ pub struct Command {
     /// As the newest announcement states it.
     pub is_fleet_active: bool,
     newest_lease: Option<HeldLease>,
-    /// The assignments of `newest_lease`.
-    assigning_lease: Option<Lease>,
+    /// The epochs' leases, at a gateway too.
+    schedule: Schedule,
     /// With `diffuse`, the input to the newest instance. The epochs' leases then grant only the authority.
     diffused_offer: Option<Offer>,
     /// With `diffuse`, the site follows the epochs' leases of this period, because no instance has converged.
     fallback_period: Range<Instant>,
     /// The result of the newest [`ServiceEvent::Round`], and when leases stop counting this node.
     reported_result: Option<(EpochId, Instant)>,
+    reported_at: Instant,
+    /// Whether the newest lease omits this node.
+    is_omitted: bool,
     /// When the power must next be computed, apart from the controller's own times.
     review_at: Option<Instant>,
     unsent_event: Option<ServiceEvent>,
@@ -65,10 +97,12 @@ impl Command {
             has_outdated_manifest: false,
             is_fleet_active: false,
             newest_lease: None,
-            assigning_lease: None,
+            schedule: Schedule::default(),
             diffused_offer: None,
             fallback_period: Range::default(),
             reported_result: None,
+            reported_at: Instant::default(),
+            is_omitted: false,
             review_at: None,
             unsent_event: None,
         }
@@ -79,27 +113,107 @@ impl Command {
         self.newest_lease
     }
 
-    /// As [`Lease::compute_reservation_term`], for the newest lease.
-    pub fn compute_reservation_term(&self, is_initiator: bool) -> Reservation {
-        (self.assigning_lease).map_or_else(Reservation::default, |lease| {
-            lease.compute_reservation_term(is_initiator)
+    /// Returns this node's terms of the power at `commands` of the sites that the epoch of `started_at` omits. A site
+    /// that awaits the proof for the lease `unproven` counts as following it, because its power is not lost.
+    pub fn compute_missing_powers(
+        &self,
+        started_at: Instant,
+        commands: [Power; 2],
+        unproven: Option<Lease>,
+        is_initiator: bool,
+    ) -> [Power; 2] {
+        let mut schedule = Cow::Borrowed(&self.schedule);
+        if let Some(lease) = unproven {
+            schedule.to_mut().insert_lease(started_at, lease);
+        }
+        commands.map(|command| {
+            let total = is_initiator.then(|| schedule.compute_total_share(started_at, command));
+            total.unwrap_or_default() - schedule.compute_share(started_at, command)
         })
     }
 
-    /// Whether a lease counts this node.
-    pub fn is_in_round(&self) -> bool {
-        self.reported_result.is_some()
+    /// Returns this site's part of each hold of the newest lease.
+    pub fn list_held_powers(&self, now: Instant) -> [Power; HOLD_COUNT] {
+        let mut powers = [Power::ZERO; HOLD_COUNT];
+        if let Some(lease) = self.schedule.get_newest_lease(now)
+            && let Some(own) = lease.own_hold
+            && let Some(index) = lease
+                .holds
+                .iter()
+                .position(|hold| hold.has_end_of(&own.hold))
+        {
+            powers[index] = own.power;
+        }
+        powers
     }
 
-    /// Takes a lease of the result `result_id`. If that counts this node, `report` has the fields that
+    /// Returns what the site goes on delivering under `lease`, which omits it.
+    fn find_own_hold(&self, lease: &Lease) -> Option<OwnHold> {
+        let previous = self.schedule.get_newest_lease(lease.announced_at)?;
+        if !previous.offer.is_counted() {
+            return previous.own_hold;
+        }
+        // The sites of a returning island are no part of any hold.
+        let running = self.schedule.find_running_lease(lease.announced_at)?;
+        if running.holds_command != lease.holds_command {
+            return None;
+        }
+        let hold = lease.holds[0];
+        let power = self
+            .schedule
+            .compute_continuous_power(lease.announced_at, hold.command);
+        Some(OwnHold { power, hold })
+    }
+
+    /// Postpones the end of the newest lease to `end`, unless it has ended.
+    pub fn extend_lease(&mut self, now: Instant, end: Instant) {
+        let Some(held) =
+            (self.newest_lease.as_mut()).filter(|held| (now..end).contains(&held.get_end()))
+        else {
+            return;
+        };
+        let previous_end = std::mem::replace(&mut held.times.end, end);
+        if let Some((_, expires_at)) =
+            (self.reported_result.as_mut()).filter(|(_, time)| *time == previous_end)
+        {
+            *expires_at = end;
+        }
+        self.schedule.extend_lease(end);
+        if let Some(controller) = self
+            .controller
+            .as_mut()
+            .filter(|_| self.diffused_offer.is_none())
+        {
+            controller.extend_lease(end);
+        }
+        self.request_write(now);
+    }
+
+    /// Whether every lease that counts this node has ended.
+    pub fn has_round_expired(&self) -> bool {
+        self.reported_result.is_none()
+    }
+
+    /// Whether the newest lease counts this node, and has not ended.
+    pub fn is_in_round(&self) -> bool {
+        self.reported_result.is_some() && !self.is_omitted
+    }
+
+    /// Whether services have had a result so recently that they need no other fleet time.
+    pub fn has_recent_round(&self, now: Instant) -> bool {
+        self.is_in_round() && now - self.reported_at < MAX_ROUND_AGE
+    }
+
+    /// Takes a lease. If its result counts this node, `report` has the fields that
     /// derive from its epoch. Returns whether the result is a new one that counts the node.
     pub fn handle_lease(
         &mut self,
         now: Instant,
-        result_id: EpochId,
-        lease: Lease,
+        origin: LeaseOrigin,
+        mut lease: Lease,
         report: Option<RoundReport>,
     ) -> bool {
+        let result_id = origin.result_id;
         let held = self.newest_lease.filter(|held| now < held.get_end());
         let is_newest = held.is_none_or(|held| held.announced_at <= lease.announced_at);
         // A result that omits the node stops it only if the result's sites have taken over its share.
@@ -108,6 +222,10 @@ impl Command {
         if report.is_none() && !(is_newest && takes_over) {
             return false;
         }
+        if report.is_none() {
+            lease.own_hold = self.find_own_hold(&lease);
+        }
+        self.schedule.insert_lease(now, lease);
         if let Some(controller) = &mut self.controller {
             controller.handle_status_totals(&lease.totals);
             if self.diffused_offer.is_none() {
@@ -123,25 +241,26 @@ impl Command {
         if !is_newest {
             return false;
         }
-        self.assigning_lease = Some(lease);
+        let commanded_power = self.flood.get_commanded_power(now);
         self.newest_lease = Some(HeldLease {
             result_id,
+            initiator: origin.initiator,
+            membership_digest: origin.membership_digest,
             announced_at: lease.announced_at,
+            times: lease.times,
             timing: lease.timing,
-            site_count: lease.totals.get_site_count(),
+            totals: lease.totals,
+            holds: lease.holds,
             gateways: lease.gateways,
             has_quorum: lease.holds_command,
         });
-        let Some(report) = report else {
-            if let Some((_, expires_at)) = &mut self.reported_result {
-                *expires_at = lease.start.min(*expires_at);
-            }
-            return false;
-        };
-        let previous = self.reported_result.replace((result_id, lease.get_end()));
+        // The node stays in its round until its last lease ends, because this one's start depends on charge levels.
+        self.is_omitted = report.is_none();
+        let Some(report) = report else { return false };
+        let previous = self.reported_result.replace((result_id, lease.times.end));
         let is_new = previous.is_none_or(|(id, _)| id != result_id);
         if is_new {
-            let commanded_power = self.flood.get_commanded_power(now);
+            self.reported_at = now;
             let target = lease.get_target(commanded_power.unwrap_or_default());
             self.unsent_event = Some(ServiceEvent::Round(RoundReport {
                 fleet_time: report.fleet_time,
@@ -161,15 +280,6 @@ impl Command {
             }));
         }
         is_new
-    }
-
-    /// Idles the site until its next lease.
-    pub fn discard_leases(&mut self, now: Instant) {
-        (self.newest_lease, self.assigning_lease) = (None, None);
-        if let Some(controller) = &mut self.controller {
-            controller.discard_leases();
-        }
-        self.end_round(now);
     }
 
     fn end_round(&mut self, now: Instant) {
@@ -234,7 +344,7 @@ impl Command {
             self.fallback_period.start = time;
         }
         self.fallback_period.end = Instant(u64::MAX);
-        if let Some(lease) = self.assigning_lease {
+        if let Some(&lease) = self.schedule.get_newest_lease(Instant::default()) {
             self.apply_fallback_lease(now, lease);
         }
         is_continued
@@ -254,10 +364,7 @@ impl Command {
     /// Nothing watches the counted sites meanwhile, so the lease must have no balancing flows.
     fn apply_fallback_lease(&mut self, now: Instant, lease: Lease) {
         if self.diffused_offer.is_some() && self.fallback_period.contains(&lease.announced_at) {
-            let lease = Lease {
-                is_interrupted: true,
-                ..lease.remove_balancing()
-            };
+            let lease = lease.remove_balancing().with_start(lease.times.start, true);
             self.handle_diffused_lease(now, lease);
         }
     }
@@ -276,9 +383,8 @@ impl Command {
     /// there until a setpoint follows the release.
     pub fn handle_stop(&mut self, now: Instant, state: StopState) {
         self.flood.apply_stop(state);
-        // A stopped fleet may have had a setpoint.
         if state.is_stopped {
-            (self.controller.iter_mut()).for_each(Controller::handle_restart);
+            (self.controller.iter_mut()).for_each(Controller::handle_stop_order);
         }
         self.handle_setpoint(now);
     }

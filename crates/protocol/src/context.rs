@@ -7,6 +7,17 @@ use nexbridge_types::{FleetParameters, Instant, NodeId};
 use rand_chacha::ChaCha12Rng;
 use std::time::Duration;
 
+/// What a link's acknowledgements show about when its peer was running and connected.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkActivity {
+    pub peer: NodeId,
+    /// The send time of the newest datagram that the peer has acknowledged.
+    pub heard_until: Instant,
+    /// That of the first request without a reply, if the link has timed out.
+    pub unanswered_since: Option<Instant>,
+    pub round_trip: Duration,
+}
+
 pub struct Context<'a> {
     pub now: Instant,
     pub parameters: &'a FleetParameters,
@@ -14,6 +25,7 @@ pub struct Context<'a> {
     pub peers: &'a [NodeId],
     pub up_links: &'a [bool],
     pub get_link_sets: &'a dyn Fn() -> LinkSets,
+    pub list_link_activities: &'a dyn Fn() -> Vec<LinkActivity>,
     /// Returns the median reply timeout of the links that are up.
     pub get_reply_timeout: &'a dyn Fn() -> Duration,
     /// Returns whether most links are too slow for counterflows.

@@ -10,8 +10,8 @@ use std::time::Duration;
 pub const MAX_CHARGE_OFFSET_PERCENT: f64 = 0.75;
 
 /// The shortest time after the last setpoint write at which an inverter returns to 0 W by itself. The other sites take
-/// over a lost site's share no sooner. See `journal/leases.md`.
-pub const REVERT_TIMEOUT: Duration = Duration::from_secs(1);
+/// over a lost site's share no sooner. See `journal/takeover.md`.
+pub const REVERT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A site renews its setpoint within this time.
 pub const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -20,6 +20,14 @@ pub const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 pub struct RevertWindow {
     pub earliest: Duration,
     pub latest: Duration,
+}
+
+impl RevertWindow {
+    /// That of an exact timer with the shortest timeout.
+    pub const USUAL: Self = Self {
+        earliest: REVERT_TIMEOUT,
+        latest: REVERT_TIMEOUT,
+    };
 }
 
 /// The bounds of the time by which a revert timer expires after its timeout. An early expiry is negative.

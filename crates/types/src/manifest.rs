@@ -85,7 +85,7 @@ pub struct FleetParameters {
     pub protocol_level: Level,
 }
 
-pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 750;
+pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 500;
 /// Bound of the magnitude of every price: a million currency units per kWh.
 pub const MAX_PRICE_MICROS_PER_KWH: i64 = 1_000_000_000_000;
 

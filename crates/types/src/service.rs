@@ -208,7 +208,7 @@ pub enum ServiceEvent {
     Total(RoundReport),
     /// The node has no usable result, so its battery idles.
     RoundExpired,
-    /// The fleet time that gateways have signed, about once a second while the node has no result.
+    /// The fleet time that gateways have signed, about once a second while the node has no recent result.
     TimeEstimate(FleetTime),
     /// About once a second at a site. `None` if the battery does not answer.
     Battery(Option<BatteryReading>),

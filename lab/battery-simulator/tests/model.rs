@@ -61,20 +61,20 @@ fn assert_near(actual: f64, expected: f64, tolerance: f64) {
 }
 
 #[test]
-fn power_follows_the_lag_and_reverts_after_one_second() {
+fn power_follows_the_lag_and_reverts_after_two_seconds() {
     let mut model = create_model(1_000_000, 50.0);
     model.set_power(from_millis(0), Power(360_000));
     for (milliseconds, expected) in [
         (50, 227_563),
-        (1_000, 360_000),
-        (1_050, 132_437),
+        (2_000, 360_000),
+        (2_050, 132_437),
         (9_000, 0),
     ] {
         model.advance(from_millis(milliseconds));
         assert_eq!(model.get_power(), Power(expected), "at {milliseconds} ms");
     }
-    assert_near(model.get_net_energy_wh(), 100.0, 1e-6);
-    assert_near(model.get_charge().expose_percent(), 50.0 - 0.01 / 0.9, 1e-9);
+    assert_near(model.get_net_energy_wh(), 200.0, 1e-6);
+    assert_near(model.get_charge().expose_percent(), 50.0 - 0.02 / 0.9, 1e-9);
 }
 
 #[test]
@@ -140,7 +140,7 @@ fn model_matches_a_fixed_step_integration() {
                         stored_wh >= 300.0
                     }
                 };
-                let is_active = step < 100_000 && !is_blocked(setpoint as f64);
+                let is_active = step < 200_000 && !is_blocked(setpoint as f64);
                 let target_w = if is_active { setpoint as f64 } else { 0.0 };
                 power_w += (target_w - power_w) * STEP_S / 0.05;
                 if is_blocked(power_w) {

@@ -9,10 +9,11 @@ use crate::testbed::{Adversary, NAMEPLATE, SITE_COUNT, Testbed};
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, SITE_COUNT_LANE, Topic};
 use nexbridge_protocol::lanes::Layout;
 use nexbridge_protocol::wire::announcement::{
-    AnnouncedLease, Announcement, Basis, EpochId, EpochResult, Rank, Statement,
+    Announcement, Basis, EpochId, EpochResult, Rank, Statement,
 };
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
+use nexbridge_protocol::wire::lease::{AnnouncedLease, AnnouncedTimes};
 use nexbridge_protocol::wire::mix::{MixBody, MixFrame};
 use nexbridge_push_sum::gather::{GatherMessage, LinkState, Reset, Role, Sum};
 use nexbridge_push_sum::mixing::MixMessage;
@@ -126,11 +127,15 @@ impl HostileNeighbor {
             // The target stays in service while the claimed age is under half of the latency.
             latency_ms: 30_000,
             duration_ms: 30_000,
+            suspects_loss: false,
+            held_commands: Default::default(),
             basis: Basis::Lease(AnnouncedLease {
                 result,
-                start_ms: 0,
-                is_interrupted: false,
-                reservation: Default::default(),
+                times: AnnouncedTimes {
+                    end: Duration::from_secs(30).into(),
+                    ..AnnouncedTimes::default()
+                },
+                holds: Default::default(),
             }),
         };
         EpochFrame {

@@ -205,9 +205,7 @@ fn diffuse_recovers_in_time_from_two_faults_within_four_seconds() {
     }
 }
 
-/// A known issue: at this phase, the first instance that neither fault spoils ends 10.0 to 10.2 s after the first.
 #[test]
-#[should_panic(expected = "power is out of tolerance")]
 fn diffuse_recovers_in_time_from_two_faults_that_spoil_two_instances() {
     let scenario = build_two_fault_scenario(12.0);
     (0..18).for_each(|seed| assert_recovers_in_time(&scenario, seed));

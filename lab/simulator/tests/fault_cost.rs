@@ -34,7 +34,6 @@ fn reversals_without_faults_are_within_tolerance_after_the_settling_time() {
 }
 
 #[test]
-#[should_panic(expected = "fault cost")]
 fn fault_costs_only_the_lost_share_under_churn() {
     assert_fault_cost_is_bounded(Workload::Churn, true);
 }

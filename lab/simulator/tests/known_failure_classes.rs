@@ -188,8 +188,10 @@ fn successive_losses_of_ramp_limited_sites_raise_no_lie_alarm() {
 fn slow_inverters_replace_a_lost_balancing_flow_within_the_command() {
     let mut scenario = build_balancing_ring();
     scenario.inverters = vec![SLOW_INVERTER; 8];
-    scenario.faults = vec![build_fault(40.0, FaultAction::Kill, &[NodeId(3)])];
-    assert_rule_holds(&scenario, "no_swing");
+    for time_s in [40.0, 40.1, 40.2, 40.3, 40.4] {
+        scenario.faults = vec![build_fault(time_s, FaultAction::Kill, &[NodeId(3)])];
+        assert_rule_holds(&scenario, "no_swing");
+    }
 }
 
 #[test]

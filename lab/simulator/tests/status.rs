@@ -143,8 +143,8 @@ fn at_most_one_status_row_per_setpoint_shows_a_shortfall() {
     }
 }
 
-/// Returns whether a gateway shows the loss of sites at `kill_time_s` before it announces their takeover.
-fn is_loss_shown_before_its_lease(kill_time_s: f64) -> bool {
+/// Returns the time after which a gateway shows the loss of sites at `kill_time_s`.
+fn measure_loss_delay_s(kill_time_s: f64) -> f64 {
     let mut scenario = build_scenario(60, 40.0, 50.0..=50.0);
     scenario.settings.round_trip_ms = 600.0;
     scenario.settings.loss_percent = 0.0;
@@ -164,22 +164,15 @@ fn is_loss_shown_before_its_lease(kill_time_s: f64) -> bool {
             simulation.advance_to(*time_s);
             shows_loss(&fetch_status(&simulation))
         });
-    // The other gateways learn of the loss from the lease, one hop after its announcement.
-    simulation.advance_to(shown_at_s.unwrap() + 0.35);
-    !simulation.fetch_statuses().iter().all(shows_loss)
+    shown_at_s.unwrap() - kill_time_s
 }
 
 #[test]
-fn status_of_a_slow_mesh_shows_lost_sites_before_their_lease_ends() {
+fn status_of_a_slow_mesh_shows_a_loss_after_one_epoch_at_any_phase() {
+    let delays_s = [20.0, 20.15, 20.3, 20.45, 20.6].map(measure_loss_delay_s);
+    // An epoch takes 3 s on these links, and the lost sites' lease lasts over 5 s.
     assert!(
-        is_loss_shown_before_its_lease(20.0),
-        "the loss at 20 s is shown only with its lease"
+        delays_s.iter().all(|delay_s| *delay_s <= 4.5),
+        "{delays_s:?}"
     );
-}
-
-#[test]
-fn status_of_a_slow_mesh_shows_a_loss_early_at_one_of_five_epoch_phases() {
-    // At some phases of the epochs, the total that confirms the loss arrives only when that lease ends.
-    let mut kill_times_s = (0..5).map(|step| 20.0 + 0.15 * f64::from(step));
-    assert!(kill_times_s.any(is_loss_shown_before_its_lease));
 }

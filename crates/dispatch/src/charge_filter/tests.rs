@@ -252,7 +252,7 @@ fn known_issue_unmetered_charging_from_the_start() {
 fn unmetered_charging_after_a_restart_latches_only_with_another_wiring() {
     for is_wiring_changed in [false, true] {
         let mut bench = Bench::new(0.9, f64::round);
-        assert_eq!(count_latched_seconds(&mut bench, 500, RATING_W, 0.0), 0);
+        assert_eq!(count_latched_seconds(&mut bench, 300, RATING_W, 0.0), 0);
         let mut limits = bench.device.get_learned_limits();
         limits
             .confirmed_wiring

@@ -11,10 +11,11 @@ pub use status::StatusNoise;
 use crate::balance::Balancer;
 use crate::device::Device;
 use crate::disclosure::{MIN_PROTECTED_SITE_COUNT, compute_hidden_distance};
+use crate::lease::Lease;
 use crate::limits::{OwnerLimits, OwnerLimitsError};
 use crate::mean::MeanEstimate;
 use crate::offer::*;
-use crate::schedule::{Lease, Schedule};
+use crate::schedule::Schedule;
 use crate::slew::SlewBudget;
 use crate::sustain::SustainBasis;
 use crate::timing::LeaseTiming;
@@ -41,7 +42,11 @@ pub struct Controller {
     /// The largest change of the assignment, in W, that needs no write of its own.
     write_deadband: f64,
     write_at: Instant,
-    renew_at: Instant,
+    /// The time of the newest write.
+    written_at: Option<Instant>,
+    /// When the revert timer that an earlier process has started can last expire. `None` before the first call
+    /// of [`Self::poll_write`].
+    inherited_timer_end: Option<Instant>,
     /// The curve of the previous offer.
     curve: Curve,
     /// Its first and its last knot, before the reach of a ramp-limited inverter has narrowed them.
@@ -89,7 +94,8 @@ impl Controller {
             assigned: Power::ZERO,
             write_deadband: 0.0,
             write_at: Instant::default(),
-            renew_at: Instant::default(),
+            written_at: None,
+            inherited_timer_end: None,
             curve: [0.0; KNOT_COUNT],
             unnarrowed_knots: [0.0; 2],
             offered_at: Instant::default(),
@@ -196,7 +202,7 @@ impl Controller {
         if !self.is_fleet_active && !self.has_restarted && lease.offer.is_counted() {
             self.device.handle_first_start();
         }
-        if lease.is_interrupted {
+        if lease.is_switch() {
             self.request_step_poll(now, &lease);
         }
         self.schedule.insert_lease(now, lease);
@@ -212,6 +218,18 @@ impl Controller {
         let totals = &self.get_counted_lease(now)?.totals;
         (self.mean.get_percent(totals))
             .filter(|_| f64::from(totals.get_site_count()) >= MIN_PROTECTED_SITE_COUNT)
+    }
+
+    /// Postpones the end of the newest lease to `end`.
+    pub fn extend_lease(&mut self, end: Instant) {
+        self.schedule.extend_lease(end);
+    }
+
+    /// Takes a stop order, for which a starting site does not wait until its inverter has reverted.
+    pub fn handle_stop_order(&mut self) {
+        self.inherited_timer_end = Some(Instant::default());
+        // A stopped fleet may have had a setpoint.
+        self.handle_restart();
     }
 
     /// Makes the site follow its other leases, as if it had never had the one of `announced_at`.
@@ -358,7 +376,7 @@ impl Controller {
     }
 
     /// Whether the site delivered its assignment at the latest offer. If not, the fleet is short until
-    /// the result of that offer applies, whose lease must therefore be interrupted.
+    /// the result of that offer applies, whose lease must therefore be a switch.
     pub fn is_delivering(&self) -> bool {
         self.is_delivering
     }

@@ -1,17 +1,17 @@
 //! The metered power in a site's offers, as the `meter` module describes it.
 
 use super::Controller;
-use crate::schedule::Lease;
+use crate::lease::Lease;
 use nexbridge_types::Instant;
 
 impl Controller {
-    /// Takes an interrupted lease. If only a battery has caused it, the site polls once the step has settled.
+    /// Takes a switch. If only a battery has caused it, the site polls once the step has settled.
     pub(super) fn request_step_poll(&mut self, now: Instant, lease: &Lease) {
         let site_count = lease.totals.get_site_count();
         if (self.schedule.get_newest_lease(now))
             .is_some_and(|previous| previous.totals.get_site_count() == site_count)
         {
-            self.device.meter.request_poll(lease.start.max(now));
+            self.device.meter.request_poll(lease.times.start.max(now));
         }
     }
 
@@ -42,7 +42,7 @@ mod tests {
     use crate::offer::*;
     use crate::{LeaseTiming, OfferRequest};
     use nexbridge_types::battery::OffsetCharge;
-    use nexbridge_types::{BatteryReading, Energy, GatewaySet, Nameplate, Power};
+    use nexbridge_types::{BatteryReading, Energy, Nameplate, Power};
     use std::time::Duration;
 
     const UNIT: LaneUnit = LaneUnit { exponent: 0 };
@@ -59,27 +59,18 @@ mod tests {
     };
 
     /// Gives the site a lease, starting `now`, in which it delivers `power_w` of `TARGET`.
-    fn grant_lease(controller: &mut Controller, now: Instant, power_w: i32, is_interrupted: bool) {
+    fn grant_lease(controller: &mut Controller, now: Instant, power_w: i32, is_switch: bool) {
         let (mut offer, mut lanes) = (Offer::EMPTY, [0; LANE_COUNT]);
         offer.lanes[..KNOT_COUNT].fill(power_w);
         offer.lanes[SITE_COUNT_LANE] = 1;
         lanes[..KNOT_COUNT].fill(TARGET.0 as i32);
         lanes[SITE_COUNT_LANE] = 2;
-        let lease = Lease {
-            announced_at: now,
-            start: now,
-            timing: TIMING,
-            is_interrupted,
-            totals: FleetTotals {
-                topic: crate::Topic::NONE,
-                lanes,
-                unit: UNIT,
-            },
-            offer,
-            gateways: GatewaySet(1),
-            holds_command: true,
-            reservation: Default::default(),
+        let totals = FleetTotals {
+            topic: crate::Topic::NONE,
+            lanes,
+            unit: UNIT,
         };
+        let lease = Lease::new(now, TIMING, totals, offer).with_start(now, is_switch);
         controller.handle_lease(now, lease);
     }
 
@@ -358,7 +349,7 @@ mod tests {
     /// Without a watchdog, the inverter keeps the last write during the pause.
     #[test]
     fn site_that_resumes_reports_its_reading_and_not_the_write_before_its_pause() {
-        for (pause_ms, metered_w) in [(30_000, 0), (3_000, 0), (1_500, 0), (30_000, 100_000)] {
+        for (pause_ms, metered_w) in [(30_000, 0), (3_000, 0), (2_500, 0), (30_000, 100_000)] {
             let mut controller = start_site(100_000);
             let resumed_at = Instant(20_000_000) + Duration::from_millis(pause_ms);
             controller.discard_leases();

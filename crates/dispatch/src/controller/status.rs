@@ -157,7 +157,7 @@ impl Controller {
 mod tests {
     use super::*;
     use crate::{Lease, LeaseTiming, OfferRequest};
-    use nexbridge_types::{BatteryReading, Energy, GatewaySet, Nameplate, OffsetCharge, Power};
+    use nexbridge_types::{BatteryReading, Energy, Nameplate, OffsetCharge, Power};
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
     use std::time::Duration;
@@ -204,17 +204,7 @@ mod tests {
             ..BatteryReading::default()
         };
         controller.handle_reading(now, Some(reading));
-        let lease = Lease {
-            announced_at: now,
-            start: now,
-            timing: get_timing(),
-            is_interrupted: false,
-            totals: build_totals(),
-            offer: Offer::EMPTY,
-            gateways: GatewaySet(1),
-            holds_command: true,
-            reservation: Default::default(),
-        };
+        let lease = Lease::new(now, get_timing(), build_totals(), Offer::EMPTY);
         controller.handle_lease(now, lease);
         controller
     }

@@ -1,8 +1,9 @@
 //! When a site writes to its battery: at a new command, at the steps of a ramp, and to renew the revert timer.
 
 use super::Controller;
-use crate::schedule::Lease;
-use crate::timing::MAX_WRITE_INTERVAL;
+use crate::lease::Lease;
+use crate::timing::INSTANT_MARGIN;
+use nexbridge_types::battery::{MAX_RENEWAL_INTERVAL, RevertWindow};
 use nexbridge_types::{Instant, Power};
 use std::time::Duration;
 
@@ -15,7 +16,12 @@ impl Controller {
     /// Returns the setpoint to write to the battery, if any. `command` is the fleet's, or zero once it has
     /// expired. Call it after every other call that takes an input, and at [`Self::get_next_write_time`].
     pub fn poll_write(&mut self, now: Instant, command: Power) -> Option<Power> {
-        let is_renewal_due = now >= self.renew_at;
+        let revert_time = self.get_revert_window().latest;
+        let inherited_end = self.inherited_timer_end.get_or_insert(now + revert_time);
+        if self.device.is_idle(now) {
+            *inherited_end = now.min(*inherited_end);
+        }
+        let is_renewal_due = now >= self.find_renewal_time();
         let has_new_command = std::mem::replace(&mut self.command, command) != command;
         self.device.meter.handle_target(now, command);
         let assigned = self.advance_retirement(now, self.compute_early_assignment(now, command));
@@ -25,20 +31,52 @@ impl Controller {
         if self.assigned != Power::ZERO {
             self.record_activity(now);
         }
-        let write = self.device.poll_write(now, self.assigned, is_renewal_due);
+        // The other sites count on the power that the inverter holds until its timer expires.
+        let is_holding =
+            self.written_at.is_none() && !is_renewal_due && self.assigned == Power::ZERO;
+        let write = if is_holding {
+            None
+        } else {
+            self.device.poll_write(now, self.assigned, is_renewal_due)
+        };
         if write.is_some() {
-            // Renewals are on the grid too, so that the others know when a dead site's inverter reverts.
-            let deadline = now + MAX_WRITE_INTERVAL;
-            let last_step = self.schedule.find_last_step(deadline);
-            self.renew_at = last_step.filter(|step| *step > now).unwrap_or(deadline);
+            self.written_at = Some(now);
         }
+        let renew_at = self.find_renewal_time();
         let steps = std::iter::successors(self.schedule.find_next_step(now), |step| {
             self.schedule.find_next_step(*step)
         });
-        self.write_at = (steps.take_while(|step| *step < self.renew_at))
+        self.write_at = (steps.take_while(|step| *step < renew_at))
             .find(|step| self.is_worth_a_write(self.compute_early_assignment(*step, command)))
-            .unwrap_or(self.renew_at);
+            .unwrap_or(renew_at);
         write
+    }
+
+    /// Returns when the revert timer is next restarted. All sites do so together, so that the others know when a
+    /// dead site's inverter reverts.
+    fn find_renewal_time(&self) -> Instant {
+        let Some(written_at) = self.written_at else {
+            return self.inherited_timer_end.unwrap_or_default();
+        };
+        let earliest = written_at + INSTANT_MARGIN;
+        let deadline = earliest + MAX_RENEWAL_INTERVAL + INSTANT_MARGIN;
+        (self
+            .schedule
+            .find_next_renewal(earliest)
+            .filter(|time| *time <= deadline))
+        .or_else(|| {
+            self.schedule
+                .find_last_step(deadline)
+                .filter(|step| *step > earliest)
+        })
+        .unwrap_or(written_at + MAX_RENEWAL_INTERVAL)
+    }
+
+    /// Returns when the inverter reverts after a write. Without a known timer, that is the usual timeout.
+    pub fn get_revert_window(&self) -> RevertWindow {
+        self.device
+            .get_revert_window()
+            .unwrap_or(RevertWindow::USUAL)
     }
 
     /// Whether [`Self::poll_write`] must be called again just before the driver sends its waiting setpoint.
@@ -66,9 +104,9 @@ impl Controller {
             return Power::ZERO;
         };
         let (lead, known_lead) = match self.schedule.get_newest_lease(now) {
-            Some(Lease { timing, start, .. }) => (
+            Some(Lease { timing, times, .. }) => (
                 self.compute_write_lead(),
-                (*start + timing.period - step_at)
+                (times.start + timing.period - step_at)
                     .max(timing.get_regular_lead() - timing.get_lead()),
             ),
             None => (Duration::ZERO, Duration::ZERO),

@@ -21,9 +21,7 @@ use crate::meter::MeterAligner;
 use direction::DirectionMonitor;
 use estimator::Estimator;
 use freeze::{FreezeDetector, PowerValidity};
-use nexbridge_types::battery::{
-    LearnedLimits, MAX_RENEWAL_INTERVAL, REVERT_TIMEOUT, RevertWindow, TimerTolerance,
-};
+use nexbridge_types::battery::{LearnedLimits, MAX_RENEWAL_INTERVAL, RevertWindow, TimerTolerance};
 use nexbridge_types::inverter::{Cause, InverterProfile};
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use overdrive::{Overdrive, Step};
@@ -36,8 +34,8 @@ use uncontrolled::UncontrolledPower;
 /// A site whose newest reading is older than this and two request cycles leaves service. One poll may fail.
 pub const READING_TIMEOUT: Duration = Duration::from_millis(2400);
 /// So does one whose poll fails again this long after a failure. The battery has fallen silent before the first
-/// failure, so its inverter is then about to revert.
-const SILENCE_CONFIRMATION_TIME: Duration = REVERT_TIMEOUT.checked_div(2).unwrap();
+/// failure, so its inverter reverts about when the result of the next offer applies.
+const SILENCE_CONFIRMATION_TIME: Duration = Duration::from_millis(500);
 /// A write that is this close to the earliest expiry of the revert timer may reach the device after it.
 const REVERT_MARGIN: Duration = Duration::from_millis(100);
 /// A write never exceeds what the battery can sustain for this time and the inverter's time to stop,

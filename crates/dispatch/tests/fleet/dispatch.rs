@@ -4,12 +4,13 @@ use nexbridge_types::Energy;
 #[test]
 fn large_fleet_holds_zero_while_gigawatts_circulate() {
     let mut fleet = create_fleet(&generate_sites(4000, &[], &NEAR_BAND, 1));
-    fleet.run_setpoint(Power::ZERO);
+    // The start of balancing takes 19 s.
+    hold_command(&mut fleet, Power::ZERO, 20);
     let throughput: i64 = (0..4000)
         .map(|index| fleet.get_battery(index).get_power().0.abs())
         .sum();
     assert!(throughput > 2_000_000_000, "{throughput} W circulate");
-    hold_command(&mut fleet, Power::ZERO, 120);
+    hold_command(&mut fleet, Power::ZERO, 110);
     assert_within_tolerance(&fleet);
     assert_balanced_in_time(&fleet);
 }

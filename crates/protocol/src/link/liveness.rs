@@ -4,8 +4,9 @@
 //! request, and the link is down once no datagram has acknowledged a request for a whole timeout.
 //! An acknowledgement proves both directions, so a one-way link is down at both ends.
 
+use crate::context::LinkActivity;
 use crate::wire::datagram::Acknowledgement;
-use nexbridge_types::Instant;
+use nexbridge_types::{Instant, NodeId};
 use std::time::Duration;
 
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(60);
@@ -56,9 +57,13 @@ pub struct Liveness {
     down_at: Instant,
     /// Whether that was by a timeout, and not by a start or a pause of either process.
     has_timed_out: bool,
+    /// Whether the outstanding request tests a peer that may be part of a known loss. It then has no least timeout.
+    is_suspect: bool,
     wait: Option<Wait>,
     next_counter: u64,
     send_times: [Instant; SEND_HISTORY_LENGTH as usize],
+    /// The send time of the newest datagram that the peer has acknowledged.
+    heard_until: Instant,
     /// The oldest request that no datagram has acknowledged.
     request: Option<Request>,
     is_request_due: bool,
@@ -79,9 +84,11 @@ impl Liveness {
             is_up: false,
             down_at: now,
             has_timed_out: false,
+            is_suspect: false,
             wait: None,
             next_counter: 0,
             send_times: [now; _],
+            heard_until: Instant::default(),
             request: None,
             is_request_due: true,
             retry_at: None,
@@ -105,6 +112,16 @@ impl Liveness {
 
     pub fn get_round_trip(&self) -> Duration {
         self.round_trip
+    }
+
+    pub fn get_activity(&self, peer: NodeId) -> LinkActivity {
+        let request = self.request.filter(|_| !self.is_up && self.has_timed_out);
+        LinkActivity {
+            peer,
+            heard_until: self.heard_until,
+            unanswered_since: request.map(|request| request.sent_at),
+            round_trip: self.round_trip,
+        }
     }
 
     /// The time within which a reply is expected.
@@ -143,6 +160,12 @@ impl Liveness {
         self.is_up = false;
         self.down_at = now;
         self.has_timed_out = has_timed_out;
+    }
+
+    /// Tests the link because the initiator has lost neighbors. A host has then been silent for too long to be busy.
+    pub fn suspect_peer(&mut self) {
+        self.is_suspect = true;
+        self.request_reply();
     }
 
     /// Tests the link with a request, unless one is outstanding.
@@ -197,6 +220,9 @@ impl Liveness {
         let lag = u64::from((newest as u16).wrapping_sub(acknowledgement.counter));
         let counter = newest.checked_sub(lag)?;
         let sent_at = self.send_times[(counter % SEND_HISTORY_LENGTH) as usize];
+        if lag < SEND_HISTORY_LENGTH {
+            self.heard_until = self.heard_until.max(sent_at);
+        }
         let round_trip = (acknowledgement.get_exact_delay())
             .filter(|_| lag < SEND_HISTORY_LENGTH)
             .map(|delay| (now - sent_at).saturating_sub(delay));
@@ -212,7 +238,7 @@ impl Liveness {
             .take_if(|request| counter >= request.counter)
             .is_some()
         {
-            (self.is_up, self.retry_at) = (true, None);
+            (self.is_up, self.is_suspect, self.retry_at) = (true, false, None);
             // The peer's clock is known only to the jitter of few samples, and every ramp is timed by it.
             self.is_request_due = self.sample_count < EARLY_SAMPLE_COUNT;
         }
@@ -232,7 +258,7 @@ impl Liveness {
             // Counting retries keeps a stall of this process from looking like a silent peer.
             request.retry_count += 1;
             let is_silent = request.retry_count >= REQUESTS_PER_TIMEOUT
-                && now - request.sent_at >= MIN_LINK_TIMEOUT;
+                && (self.is_suspect || now - request.sent_at >= MIN_LINK_TIMEOUT);
             if self.is_up && is_silent {
                 self.mark_down(now, true);
             }

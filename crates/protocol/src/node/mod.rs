@@ -243,7 +243,7 @@ impl Node {
             .rounds
             .handle_clock_reading(now, reading, has_most_sites);
         self.update_flood_clock(now);
-        if !self.command.is_in_round()
+        if !self.command.has_recent_round(now)
             && let Some(time) = self.rounds.clock.report_time(now)
         {
             (self.events).push_back((None, ServiceEvent::TimeEstimate(time)));
@@ -290,8 +290,10 @@ impl Node {
                 &self.identity,
                 &mut self.entropy,
             ) {
-                if self.neighbors[link_index].link.liveness.has_become_silent() {
-                    self.rounds.handle_silent_link(now, link_index);
+                if self.up_links[link_index]
+                    && self.neighbors[link_index].link.liveness.has_become_silent()
+                {
+                    self.rounds.handle_silent_link(now);
                 }
                 self.update_link_state(now, link_index);
                 // While the link is down, a gather may have come to need it, or the failure may have lasted.
@@ -337,7 +339,7 @@ impl Node {
         if now - last_active_at > PAUSE_THRESHOLD && now - self.poll_timeout() > PAUSE_THRESHOLD {
             self.counters.pauses += 1;
             self.rounds.handle_pause(now, &self.manifest.parameters);
-            self.command.discard_leases(now);
+            self.command.handle_timeout(now);
             self.collect_round_event();
             for link_index in 0..self.neighbors.len() {
                 self.neighbors[link_index].link.liveness.reset(now);
@@ -371,6 +373,7 @@ impl Node {
                 },
             ));
             self.repeat_awaited_frames(now, link_index);
+            self.rounds.handle_restored_link(now);
         } else {
             self.counters.link_failures += 1;
             neighbor.outbox = VecDeque::new();
@@ -397,6 +400,7 @@ impl Node {
 
     fn handle_new_setpoint(&mut self, now: Instant) {
         self.command.handle_setpoint(now);
+        (self.rounds).handle_command(now, &self.command, &self.manifest.parameters);
         self.mark_all_links_pending();
     }
 
@@ -435,6 +439,10 @@ impl Node {
         };
         let mut context = Context {
             get_link_sets: &|| build_link_sets(now, &self.neighbors),
+            list_link_activities: &|| {
+                let links = self.neighbors.iter().map(|neighbor| &neighbor.link);
+                Vec::from_iter(links.map(|link| link.liveness.get_activity(link.peer.id)))
+            },
             get_reply_timeout: &get_reply_timeout,
             has_slow_links: &|| has_slow_links(&self.neighbors),
             now,
@@ -450,6 +458,12 @@ impl Node {
         // Replacing the generator's key after each use erases the seeds of earlier masks.
         if self.rng.get_word_pos() > 0 {
             self.rng = ChaCha12Rng::from_rng(&mut self.rng);
+        }
+        if self.rounds.poll_suspicion() {
+            for neighbor in &mut self.neighbors {
+                neighbor.link.liveness.suspect_peer();
+            }
+            self.mark_all_links_pending();
         }
         if let Some(links) = self.rounds.diffusion.poll_silent_links() {
             for index in (0..self.neighbors.len()).filter(|index| links >> index & 1 != 0) {

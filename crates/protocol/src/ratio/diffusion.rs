@@ -332,15 +332,9 @@ impl Diffusion {
             return leave_fallback(context, start);
         };
         let lease = Lease {
-            announced_at: start,
-            start,
-            timing: TIMING,
-            is_interrupted: false,
-            totals,
-            offer,
             gateways: open.gateways,
             holds_command: false,
-            reservation: Default::default(),
+            ..Lease::new(start, TIMING, totals, offer)
         };
         (self.leases).adopt_lease(context, lease, open.has_quorum, open_links);
     }

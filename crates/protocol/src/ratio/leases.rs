@@ -121,12 +121,10 @@ impl DiffusedLeases {
             return;
         };
         current.is_balancing = false;
-        let lease = Lease {
-            announced_at: list_lease_keys(current.lease.start)[2],
-            start: current.lease.start + EXCHANGE_INTERVAL * exchange_index.into(),
-            is_interrupted: true,
-            ..current.lease.remove_balancing()
-        };
+        let started_at = current.lease.times.start;
+        let mut lease = (current.lease.remove_balancing())
+            .with_start(started_at + EXCHANGE_INTERVAL * exchange_index.into(), true);
+        lease.announced_at = list_lease_keys(started_at)[2];
         context.command.handle_diffused_lease(context.now, lease);
     }
 
@@ -147,13 +145,13 @@ impl DiffusedLeases {
         has_quorum: bool,
         counted_links: u64,
     ) {
-        context.command.end_fallback(lease.start);
+        context.command.end_fallback(lease.times.start);
         let is_balancing = self.continuity.get_stop_exchange().is_none();
         let adopted = AdoptedLease {
-            lease: Lease {
-                is_interrupted: !is_balancing || self.continuity == Continuity::Unknown,
-                ..lease
-            },
+            lease: lease.with_start(
+                lease.times.start,
+                !is_balancing || self.continuity == Continuity::Unknown,
+            ),
             has_quorum,
             is_balancing,
             renewal_count: 0,
@@ -182,12 +180,17 @@ impl DiffusedLeases {
             return;
         };
         let is_balancing = previous.is_balancing && previous.renewal_count == 0;
+        let Lease {
+            timing,
+            totals,
+            offer,
+            gateways,
+            ..
+        } = previous.lease;
         let renewal = AdoptedLease {
             lease: Lease {
-                announced_at: ended_at,
-                start: ended_at,
-                is_interrupted: !is_balancing,
-                ..previous.lease
+                gateways,
+                ..Lease::new(ended_at, timing, totals, offer).with_start(ended_at, !is_balancing)
             },
             is_balancing,
             renewal_count: previous.renewal_count + 1,
@@ -208,7 +211,7 @@ impl DiffusedLeases {
         if let Some(current) = self.current.take()
             && let Some(controller) = &mut context.command.controller
         {
-            let keys = list_lease_keys(current.lease.start).into_iter();
+            let keys = list_lease_keys(current.lease.times.start).into_iter();
             (keys.filter(|key| *key >= announced_at)).for_each(|key| controller.retract_lease(key));
         }
         context.command.start_fallback(context.now, announced_at);
@@ -217,11 +220,10 @@ impl DiffusedLeases {
     fn start_lease(&mut self, context: &mut Context, adopted: AdoptedLease) {
         self.current = Some(adopted);
         let mut lease = adopted.lease;
-        if lease.is_interrupted {
+        if lease.is_switch() {
             (context.command).handle_diffused_lease(context.now, lease.remove_balancing());
-            lease.announced_at = list_lease_keys(lease.start)[1];
-            lease.start += lease.timing.get_switch_duration();
-            lease.is_interrupted = false;
+            lease.announced_at = list_lease_keys(lease.times.start)[1];
+            lease = lease.with_start(lease.times.start + lease.times.ramp_duration, false);
         }
         if adopted.is_balancing {
             context.command.handle_diffused_lease(context.now, lease);

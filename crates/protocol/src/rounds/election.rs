@@ -20,8 +20,11 @@ const GATEWAY_TAKEOVER_DELAY: f64 = 0.2;
 const SITE_TAKEOVER_DELAY: Range<f64> = 1.3..2.6;
 /// Limits how far an urgent result can hasten the next epoch.
 pub const MAX_EPOCHS_PER_PERIOD: u32 = 8;
-/// With this many, a takeover is ready about when the lost sites' inverters revert.
+/// They detect a large loss between two epochs, and date it.
 const PROBES_PER_PERIOD: u32 = 4;
+/// The last probe of a period is answered this long before the next announcement can reach the neighbor, so a silent
+/// neighbor has not heard that.
+const PROBE_MARGIN: Duration = Duration::from_millis(5);
 
 /// The lower one wins when two terms meet. Only a term can renew its own leases, so the one on which
 /// more depends continues.
@@ -54,6 +57,8 @@ pub struct Election {
     own_epoch: Option<EpochId>,
     /// From when a worse initiator is accepted.
     stale_at: Instant,
+    /// When the node has first tested its links because another initiator's epoch was overdue.
+    overdue_at: Instant,
     /// When the node next tests its links. A follower does so once its epoch is overdue, so that after a
     /// partition they time out during the election, not after it.
     probe_at: Option<Instant>,
@@ -62,6 +67,9 @@ pub struct Election {
     earliest_start_at: Instant,
     /// When this node starts its next epoch, unless another initiator's arrives first.
     start_at: Instant,
+    /// The next renewal of the sites' revert timers, in this node's term. A regular announcement follows it at once,
+    /// so a site that answers has made it.
+    renewal_at: Option<Instant>,
 }
 
 impl Election {
@@ -76,10 +84,12 @@ impl Election {
             current: None,
             own_epoch: None,
             stale_at: now,
+            overdue_at: now,
             probe_at: None,
             probe_interval: None,
             earliest_start_at: now,
             start_at: now + period * 2,
+            renewal_at: None,
         }
     }
 
@@ -111,7 +121,8 @@ impl Election {
         let is_due = self.probe_at.is_some_and(|time| now >= time);
         if is_due {
             let interval = self.probe_interval.filter(|_| self.own_epoch.is_some());
-            self.probe_at = interval.map(|interval| now + interval);
+            self.probe_at = (self.probe_at.zip(interval))
+                .map(|(time, interval)| (time + interval).max(now + interval / 2));
         }
         is_due
     }
@@ -120,10 +131,31 @@ impl Election {
         self.own_epoch.is_some() && self.probe_at.is_some()
     }
 
-    /// Makes the initiator test its links until its next epoch, which is due after `period`.
-    pub fn start_probes(&mut self, now: Instant, period: Duration) {
+    /// Makes the initiator test its links until its next epoch. `transit_time` is that of a datagram to a neighbor.
+    pub fn start_probes(&mut self, now: Instant, period: Duration, transit_time: Duration) {
         let interval = period / PROBES_PER_PERIOD;
-        (self.probe_at, self.probe_interval) = (Some(now + interval), Some(interval));
+        let last_at = self.start_at - transit_time - PROBE_MARGIN;
+        let count = (last_at - now).div_duration_f64(interval) as u32;
+        self.probe_at = Some((last_at - interval * count).max(now + PROBE_MARGIN));
+        self.probe_interval = Some(interval);
+    }
+
+    pub fn get_overdue_time(&self) -> Instant {
+        self.overdue_at
+    }
+
+    /// Takes the next renewal of the previous term, whose grid the new one continues.
+    pub fn start_term(&mut self, renewal_at: Option<Instant>) {
+        self.renewal_at = renewal_at;
+    }
+
+    /// Returns the renewal after the one that an announcement confirms which is sent `now`.
+    pub fn plan_renewal(&mut self, now: Instant, period: Duration) -> Instant {
+        let renewal_at = self.renewal_at.get_or_insert(now);
+        while *renewal_at <= now {
+            *renewal_at += period;
+        }
+        *renewal_at
     }
 
     /// Takes another initiator's epoch. The margin grows with `reply_timeout` and with the latency, so
@@ -142,7 +174,9 @@ impl Election {
         self.current = Some(priority);
         self.own_epoch = None;
         self.stale_at = now + timing.period + margin;
-        self.probe_at = Some(self.stale_at);
+        // A gateway then knows by its first announcement whether it hears a majority.
+        self.overdue_at = self.stale_at - margin / 2 * u32::from(self.id.is_gateway());
+        self.probe_at = Some(self.overdue_at);
         self.start_at = match self.id.get_gateway_index() {
             Some(_) if priority.is_site_term => now,
             Some(index) => {
@@ -173,7 +207,7 @@ impl Election {
         self.own_epoch = Some(id);
         self.probe_at = None;
         self.earliest_start_at = now + period / MAX_EPOCHS_PER_PERIOD;
-        self.start_at = now + period;
+        self.start_at = self.renewal_at.unwrap_or(now + period);
     }
 
     /// Starts the next epoch at `time` if that is earlier than planned, or as soon after as allowed.

@@ -1,14 +1,20 @@
 //! The initiator's part: starting epochs, and passing their totals to the issuer of leases.
 
 use super::election::Priority;
-use super::issuer::{FinishedEpoch, Issuer};
+use super::finished_epoch::FinishedEpoch;
+use super::issuer::{LeaseRequest, TotalKind};
 use super::{Context, Rounds};
+use crate::command::{Command, HeldLease};
+use crate::context::LinkActivity;
 use crate::wire::announcement::{Announcement, Basis, Fallback, Rank, Statement};
 use crate::wire::lanes::{Gathered, Layout};
 use nexbridge_dispatch::{LaneUnit, Topic};
 use nexbridge_types::manifest::Finish;
-use nexbridge_types::{Instant, RoundReport};
+use nexbridge_types::{FleetParameters, GatewaySet, Instant, RoundReport};
 use std::time::Duration;
+
+/// Exceeds the time in which a test of the links ends.
+const MIN_SUSPICION_GAP: Duration = Duration::from_millis(500);
 
 impl Rounds {
     pub fn handle_timeout(&mut self, context: &mut Context) {
@@ -27,13 +33,18 @@ impl Rounds {
         let id = self.election.draw_next_id(context.rng);
         let held = context.command.get_newest_lease();
         if id.sequence == 0 {
-            self.issuer = Issuer::new(self.id.is_gateway(), held);
+            self.issuer.start_term(held);
         }
+        let command = (context.command.flood.get_commanded_power(now)).unwrap_or_default();
+        self.issuer.record_command(now, command);
         // An epoch that has yet to finish shows a longer duration before any total does.
         let duration =
             (self.issuer.latency.get_duration()).max(self.measure_unfinished_time(now, id.rank));
         let latency = self.issuer.latency.limit_latency(duration);
         let stop = context.command.flood.stop;
+        // Under bursts of loss, silence means nothing. With `diffuse`, a stalled site that is taken for lost costs a fallback.
+        let is_silence_suspect =
+            parameters.finish == Finish::Gather && !(context.get_link_sets)().has_loss_bursts;
         let mut statement = Statement {
             layout: Layout::from_level(parameters.get_active_level()),
             topic: Topic::select_for_epoch(id.sequence),
@@ -51,17 +62,36 @@ impl Rounds {
             fallback: Default::default(),
             duration_ms: duration.as_millis().try_into().unwrap_or(u16::MAX),
             latency_ms: latency.as_millis().try_into().unwrap_or(u16::MAX),
+            suspects_loss: (self.silence_found_at.take())
+                .is_some_and(|time| now - time < parameters.get_epoch_period())
+                && is_silence_suspect,
+            held_commands: self.issuer.list_held_commands(now).map(Into::into),
             basis: Basis::None,
         };
         let timing = statement.get_timing(parameters);
-        let command = context
-            .command
-            .flood
-            .get_commanded_power(now)
-            .unwrap_or_default();
-        statement.basis = match (self.issuer.issue_lease(now, timing, command), held) {
+        let links = (context.list_link_activities)();
+        if id.sequence == 0 {
+            let inherited = held.filter(|held| now < held.get_end());
+            self.election
+                .start_term(inherited.map(|held| held.times.renewal_at));
+        }
+        let request = LeaseRequest {
+            now,
+            timing,
+            command,
+            renewal_at: self.election.plan_renewal(now, timing.period),
+            hears_majority: self.hears_majority(context, &links),
+        };
+        let mut renewed_end = None;
+        statement.basis = match (self.issuer.issue_lease(request, parameters), held) {
             (Some(lease), _) => Basis::Lease(lease),
-            (None, Some(held)) => Basis::Inherited(held.result_id),
+            (None, Some(held)) => {
+                renewed_end = self.issuer.renew_inherited_lease(request);
+                Basis::Inherited {
+                    result_id: held.result_id,
+                    renewed_end: renewed_end.map(|end| (end - now).into()),
+                }
+            }
             (None, None) => Basis::None,
         };
         statement.fallback = self.decide_fallback(context, id.rank, &statement);
@@ -72,9 +102,10 @@ impl Rounds {
         );
         let priority = Priority::new(id.rank, &statement, parameters);
         self.election.start_epoch(now, id, priority, timing.period);
-        // A gateway's neighbors are a sample of the fleet. Under bursts of loss their silence means nothing.
-        if self.id.is_gateway() && !(context.get_link_sets)().has_loss_bursts {
-            self.election.start_probes(now, timing.period);
+        // A gateway's neighbors are a sample of the fleet.
+        if self.id.is_gateway() && is_silence_suspect {
+            self.election
+                .start_probes(now, timing.period, estimate_transit_time(&links));
         }
         context.counters.epochs_initiated += 1;
         let announcement = Announcement::new(id, statement, parameters, self.secret.as_ref());
@@ -87,8 +118,37 @@ impl Rounds {
                 (self.clock).handle_own_lease(now, lease.counts_most_sites(parameters));
             }
         }
-        self.hasten_urgent_result(context);
+        if renewed_end.is_some()
+            && let Some(mut lease) = context.command.get_newest_lease()
+        {
+            (lease.announced_at, lease.times.renewal_at) = (now, request.renewal_at);
+            self.issuer.record_lease(lease);
+        }
+        self.hasten_urgent_result(now, parameters);
         self.collect_results(context);
+    }
+
+    /// Whether this gateway and those that have answered it within a period and a reply are a quorum.
+    fn hears_majority(&self, context: &Context, links: &[LinkActivity]) -> bool {
+        let (now, parameters) = (context.now, context.parameters);
+        let since = (now - parameters.get_epoch_period() - (context.get_reply_timeout)())
+            .max(self.election.get_overdue_time());
+        let peers = links.iter().filter(|link| link.heard_until >= since);
+        let gateways = GatewaySet::from_iter(peers.map(|link| link.peer).chain([self.id]));
+        self.id.is_gateway() && (context.command.flood).has_quorum(now, gateways, parameters)
+    }
+
+    /// Must follow every new setpoint. Lost sites do not follow it, which the survivors may have to learn at once.
+    pub fn handle_command(
+        &mut self,
+        now: Instant,
+        command: &Command,
+        parameters: &FleetParameters,
+    ) {
+        let power = command.flood.get_commanded_power(now).unwrap_or_default();
+        if self.issuer.record_command(now, power) && self.election.get_own_rank().is_some() {
+            self.hasten_urgent_result(now, parameters);
+        }
     }
 
     /// After a loss of sites, new diffused totals take two instances or more. The epochs' leases bridge that time.
@@ -103,7 +163,7 @@ impl Rounds {
             .is_some_and(|held| held.result_id.rank == rank && held.has_quorum);
         if parameters.finish != Finish::Diffuse || !holds_command {
             Fallback::Inactive
-        } else if has_changed_sites && !is_continuous {
+        } else if has_changed_sites && !is_continuous || self.issuer.has_merged {
             Fallback::Starting
         } else if (has_changed_sites || command.is_in_fallback(now))
             && !self.diffusion.is_instance_ending(now)
@@ -114,17 +174,22 @@ impl Rounds {
         }
     }
 
-    /// Starts the next epoch at once if the silent peer has joined the newest one, which then cannot show
-    /// its loss. A fault that strikes one neighbor of the initiator has probably struck many other sites.
-    pub fn handle_silent_link(&mut self, now: Instant, link_index: usize) {
-        let own_rank = self.election.get_own_rank();
-        let newest =
-            (self.epochs.iterate_attached()).rfind(|epoch| Some(epoch.id.rank) == own_rank);
-        if self.election.is_probing()
-            && newest.is_some_and(|epoch| epoch.engine.has_peer_joined(link_index))
-        {
+    /// Starts the next epoch at once, and has all nodes test their links. A fault that strikes one neighbor of a gateway
+    /// has probably struck many other sites.
+    pub fn handle_silent_link(&mut self, now: Instant) {
+        // The other neighbors that the same fault has struck fall silent a little later.
+        if self.id.is_gateway() && now - self.suspected_at > MIN_SUSPICION_GAP {
+            self.silence_found_at = Some(now);
+            if self.election.is_probing() {
+                self.election.hasten_start(now);
+            }
+        }
+    }
+
+    /// Starts the next epoch at once if it may count lost sites again before their takeover.
+    pub fn handle_restored_link(&mut self, now: Instant) {
+        if self.election.get_own_rank().is_some() && self.issuer.awaits_return() {
             self.election.hasten_start(now);
-            self.issuer.record_silence(now);
         }
     }
 
@@ -138,8 +203,8 @@ impl Rounds {
         oldest.map_or(Duration::ZERO, |epoch| now - epoch.started_at)
     }
 
-    fn hasten_urgent_result(&mut self, context: &Context) {
-        if let Some(time) = self.issuer.find_urgent_time(context.parameters) {
+    fn hasten_urgent_result(&mut self, now: Instant, parameters: &FleetParameters) {
+        if let Some(time) = self.issuer.find_urgent_time(now, parameters) {
             self.election.hasten_start(time);
         }
     }
@@ -166,8 +231,7 @@ impl Rounds {
             let gathered = Gathered::from_lanes(
                 epoch.id.sequence,
                 &epoch.announcement.statement,
-                epoch.basis_site_count,
-                epoch.basis_command,
+                epoch.basis.as_deref().map(HeldLease::get_site_count),
                 total,
             );
             let commanded_power = context.command.flood.get_commanded_power(now);
@@ -179,9 +243,9 @@ impl Rounds {
                         parameters,
                     ),
                 gathered,
-                withdrawn_count: epoch.engine.count_withdrawn_nodes().into(),
                 started_at: epoch.started_at,
-                has_loss_bursts: (context.get_link_sets)().has_loss_bursts,
+                withdrawn_count: epoch.engine.count_withdrawn_nodes().into(),
+                basis: epoch.basis.as_deref().copied(),
             };
             log::debug!(
                 "{:?} {} sums {} in {:.2?}: {} sites, {} withdrawn",
@@ -193,6 +257,9 @@ impl Rounds {
                 finished.withdrawn_count
             );
             let reply_timeout = (context.get_reply_timeout)();
+            // Under bursts of loss, the silence of a link shows nothing about its peer.
+            let mut links = (context.list_link_activities)();
+            links.retain(|_| !(context.get_link_sets)().has_loss_bursts);
             let target = commanded_power.filter(|_| finished.has_quorum);
             let (statement, result) = (&epoch.announcement.statement, &finished.gathered.result);
             let report = RoundReport {
@@ -204,21 +271,28 @@ impl Rounds {
                 commanded_power,
                 ..result.totals.build_report(target.unwrap_or_default())
             };
-            if !(self.issuer).handle_total(
+            let kind = (self.issuer).handle_total(
                 now,
                 finished,
-                reply_timeout,
+                (&links, reply_timeout),
                 parameters,
                 self.peak_rating,
-            ) {
-                context.counters.implausible_results += 1;
-            } else if report.holds_command && !self.issuer.awaits_confirmation() {
+            );
+            context.counters.implausible_results += u64::from(kind == TotalKind::Implausible);
+            if kind == TotalKind::Complete && report.holds_command {
                 self.unsent_total = Some(Box::new(report));
             }
             has_new_total = true;
         }
         if has_new_total {
-            self.hasten_urgent_result(context);
+            self.hasten_urgent_result(now, parameters);
         }
     }
+}
+
+/// Returns the median time in which a datagram reaches a neighbor.
+fn estimate_transit_time(links: &[LinkActivity]) -> Duration {
+    let mut round_trips = Vec::from_iter(links.iter().map(|link| link.round_trip));
+    round_trips.sort_unstable();
+    (round_trips.get(round_trips.len() / 2)).map_or(Duration::ZERO, |round_trip| *round_trip / 2)
 }

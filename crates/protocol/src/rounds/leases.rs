@@ -1,10 +1,10 @@
 //! The path of a lease from an announcement to the node's command.
 
 use super::{Context, EpochTapEvent, Rounds, holds_lease_of_term};
-use crate::wire::announcement::{Announcement, EpochId, EpochResult};
-use nexbridge_dispatch::{Lease, Offer, Reservation};
+use crate::command::LeaseOrigin;
+use crate::wire::announcement::{Announcement, Basis, EpochId, EpochResult};
+use nexbridge_dispatch::{Lease, Offer};
 use nexbridge_types::{GatewaySet, Instant, RoundReport};
-use std::time::Duration;
 
 const MAX_PENDING_COUNT: usize = 8;
 const MAX_DIGEST_COUNT: usize = 8;
@@ -12,7 +12,7 @@ const MAX_DIGEST_COUNT: usize = 8;
 /// The lease of a joined epoch, before it is known whether its result counts this node.
 #[derive(Clone, Copy)]
 pub struct PendingLease {
-    result_id: EpochId,
+    origin: LeaseOrigin,
     lease: Lease,
     result: EpochResult,
 }
@@ -37,6 +37,15 @@ impl Rounds {
         announced_at: Instant,
     ) {
         let (statement, parameters) = (&announcement.statement, context.parameters);
+        if let Basis::Inherited {
+            result_id,
+            renewed_end: Some(end),
+        } = statement.basis
+            && id.rank.is_gateway_term()
+            && holds_lease_of_term(context, result_id.rank)
+        {
+            (context.command).extend_lease(context.now, announced_at + end.into());
+        }
         let Some((result_id, announced)) =
             announcement.get_result_id(id).zip(statement.get_lease())
         else {
@@ -50,23 +59,26 @@ impl Rounds {
         {
             return;
         }
-        let lead = Duration::from_millis(announced.start_ms.into()).min(timing.get_regular_lead());
         let gateways = if id.rank.is_gateway_term() {
             announced.result.gateways
         } else {
             GatewaySet::default()
         };
         let mut pending = PendingLease {
-            result_id,
+            origin: LeaseOrigin {
+                result_id,
+                initiator: statement.initiator,
+                membership_digest: announced.result.membership_digest,
+            },
             result: announced.result,
             lease: Lease {
                 announced_at,
-                start: announced_at + lead,
+                times: announced.decode_times(announced_at, timing.period),
                 timing,
-                is_interrupted: announced.is_interrupted,
                 totals: announced.result.totals,
                 offer: Offer::EMPTY,
-                reservation: announced.reservation,
+                holds: announced.decode_holds(announced_at),
+                own_hold: None,
                 gateways,
                 holds_command: (context.command.flood).has_quorum(
                     context.now,
@@ -75,7 +87,7 @@ impl Rounds {
                 ),
             },
         };
-        self.close_gap(context, id, &mut pending.lease);
+        self.close_gap(context, id, &mut pending);
         self.apply_unproven_takeover(context);
         // The proof that crosses the links takes longer, and a burst of loss can hold it up.
         let result = announced.result;
@@ -103,7 +115,7 @@ impl Rounds {
         }
         if !self.adopt_lease(context, pending) {
             if !keeps_island_lease && !self.expects_proof(result_id) {
-                (context.command).handle_lease(context.now, result_id, pending.lease, None);
+                (context.command).handle_lease(context.now, pending.origin, pending.lease, None);
             }
             self.pending_leases.truncate(MAX_PENDING_COUNT - 1);
             self.pending_leases.push_front(pending);
@@ -119,7 +131,7 @@ impl Rounds {
                 && lease.announced_at < heard.announced_at + lease.timing.get_length()
                 && heard.site_count < lease.totals.get_site_count()
         });
-        !lease.is_interrupted
+        !lease.is_switch()
             && !has_gained_sites
             && context.command.get_newest_lease().is_some_and(|held| {
                 !held.has_quorum
@@ -130,25 +142,31 @@ impl Rounds {
 
     /// Makes a site that has missed announcements rejoin the others. A regular `lease` presumes that the site
     /// delivers what the previous ones of its term have assigned, and its ramp would prolong any difference.
-    fn close_gap(&self, context: &Context, id: EpochId, lease: &mut Lease) {
+    fn close_gap(&mut self, context: &Context, id: EpochId, pending: &mut PendingLease) {
+        let lease = &mut pending.lease;
         let Some((heard, held)) = self.heard_lease.zip(context.command.get_newest_lease()) else {
             return;
         };
-        if lease.is_interrupted
+        if lease.is_switch()
             || heard.id.rank != id.rank
             || heard.id.sequence >= id.sequence
             || !self.epochs.is_counted(heard.result_id)
         {
             return;
         }
+        // A result of an epoch that the site has missed omits it, so it keeps its island's lease.
+        if held.result_id.rank != id.rank
+            && self.epochs.find_mut(pending.origin.result_id).is_none()
+        {
+            return;
+        }
         let has_missed_takeover =
             heard.id.sequence + 1 < id.sequence && lease.totals.get_site_count() < heard.site_count;
         if held.result_id.rank != id.rank || held.get_end() <= context.now || has_missed_takeover {
-            lease.start = lease.announced_at + lease.timing.get_lead();
-            lease.is_interrupted = true;
+            *lease = lease.with_start(lease.announced_at + lease.timing.get_lead(), true);
         }
         if context.now < held.get_end() {
-            lease.start = lease.start.min(held.get_end());
+            lease.times.start = lease.times.start.min(held.get_end());
         }
     }
 
@@ -159,36 +177,26 @@ impl Rounds {
             && (self.epochs.find_mut(result_id)).is_some_and(|epoch| epoch.engine.has_reported())
     }
 
-    /// Returns this node's term of the next reservation. A site that awaits the proof for the newest lease counts as
-    /// following it, since its power would otherwise be reserved although it is not lost.
-    pub(super) fn compute_reservation_term(
-        &mut self,
-        context: &Context,
-        is_initiator: bool,
-    ) -> Reservation {
+    /// Returns the newest lease with this site's offer, if its result probably counts the site but the proof is late.
+    pub(super) fn find_unproven_lease(&mut self, context: &Context) -> Option<Lease> {
         let announced_at = (context.command.get_newest_lease()).map(|held| held.announced_at);
-        if let Some(pending) = self.pending_leases.front()
-            && announced_at <= Some(pending.lease.announced_at)
-            && let Some(epoch) = self.epochs.find_mut(pending.result_id)
-            && epoch.engine.has_reported()
-        {
-            let lease = Lease {
-                offer: epoch.offer,
-                ..pending.lease
-            };
-            return lease.compute_reservation_term(is_initiator);
-        }
-        context.command.compute_reservation_term(is_initiator)
+        let pending = (self.pending_leases.front())
+            .filter(|pending| announced_at <= Some(pending.lease.announced_at))?;
+        let epoch = self.epochs.find_mut(pending.origin.result_id)?;
+        epoch.engine.has_reported().then_some(Lease {
+            offer: epoch.offer,
+            ..pending.lease
+        })
     }
 
     /// Ends the wait for a proof. If that result has lost sites, this one is then presumed to be among them.
     fn apply_unproven_takeover(&self, context: &mut Context) {
         if let Some(pending) = self.pending_leases.front()
             && let Some(held) = context.command.get_newest_lease()
-            && pending.lease.totals.get_site_count() < held.site_count
-            && !self.keeps_island_lease(context, pending.result_id, &pending.lease)
+            && pending.lease.totals.get_site_count() < held.get_site_count()
+            && !self.keeps_island_lease(context, pending.origin.result_id, &pending.lease)
         {
-            (context.command).handle_lease(context.now, pending.result_id, pending.lease, None);
+            (context.command).handle_lease(context.now, pending.origin, pending.lease, None);
         }
     }
 
@@ -201,9 +209,9 @@ impl Rounds {
                 .contains(&pending.result.membership_digest)
                 && !self.id.is_gateway()
             {
-                self.epochs.confirm(pending.result_id);
+                self.epochs.confirm(pending.origin.result_id);
             }
-            context.now < pending.lease.get_end() && !self.adopt_lease(context, *pending)
+            context.now < pending.lease.times.end && !self.adopt_lease(context, *pending)
         });
         self.pending_leases = pending_leases;
     }
@@ -211,10 +219,11 @@ impl Rounds {
     /// Returns whether the result is known to count this node.
     fn adopt_lease(&mut self, context: &mut Context, pending: PendingLease) -> bool {
         let PendingLease {
-            result_id,
+            origin,
             lease,
             result,
         } = pending;
+        let result_id = origin.result_id;
         let is_counted = self.epochs.is_counted(result_id);
         let Some(epoch) = self.epochs.find_mut(result_id).filter(|_| is_counted) else {
             return false;
@@ -239,7 +248,7 @@ impl Rounds {
             ..lease
         };
         let previous = context.command.get_newest_lease();
-        if (context.command).handle_lease(context.now, result_id, lease, Some(report)) {
+        if (context.command).handle_lease(context.now, origin, lease, Some(report)) {
             context.counters.results_adopted += 1;
             // The previous term must see that this site has left, even if it returns before being missed.
             if previous.is_some_and(|previous| previous.result_id.rank != result_id.rank) {

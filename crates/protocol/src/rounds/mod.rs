@@ -5,11 +5,15 @@
 
 mod early_offers;
 mod election;
+mod finished_epoch;
+mod history;
 mod initiator;
 mod issuer;
 mod latency;
 mod lateness;
 mod leases;
+mod loss;
+mod losses;
 mod open_epoch;
 mod open_epochs;
 mod sum_history;
@@ -30,8 +34,9 @@ use election::{Election, Priority};
 use issuer::Issuer;
 use lateness::{Arrival, LatenessDetector};
 use leases::{HeardLease, PendingLease};
-use nexbridge_dispatch::{Offer, OfferRequest};
+use nexbridge_dispatch::{Controller, Offer, OfferRequest};
 use nexbridge_push_sum::gather::GatherMessage;
+use nexbridge_types::battery::RevertWindow;
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{
     FleetParameters, Instant, Nameplate, NodeId, Power, RoundReport, SUPPORTED_LEVELS, SecretKey,
@@ -82,7 +87,6 @@ pub struct Rounds {
     /// They are separate, so that no site can evict a gateway's term by starting many of its own.
     gateway_terms: TermHistory,
     site_terms: TermHistory,
-    /// That of this node's newest term.
     issuer: Issuer,
     pending_leases: VecDeque<PendingLease>,
     heard_lease: Option<HeardLease>,
@@ -93,6 +97,11 @@ pub struct Rounds {
     membership_tag: Option<i32>,
     /// The distinct digests of results that are known to count this node, newest first.
     counted_digests: VecDeque<i32>,
+    /// When a neighbor of this gateway last fell silent, until an announcement has said so.
+    silence_found_at: Option<Instant>,
+    /// The start of the newest epoch whose announcement has said so, and whether the links are yet to be tested.
+    suspected_at: Instant,
+    is_suspicion_new: bool,
     unsent_total: Option<Box<RoundReport>>,
     /// The revision in the first announcement of a gateway since the start. Until the node has it, it may
     /// trust operator keys that were removed long ago.
@@ -115,13 +124,16 @@ impl Rounds {
             secret: id.is_gateway().then(|| secret.clone()),
             gateway_terms: TermHistory::new(now),
             site_terms: TermHistory::new(now),
-            issuer: Issuer::new(id.is_gateway(), None),
+            issuer: Issuer::default(),
             pending_leases: VecDeque::new(),
             heard_lease: None,
             lateness: LatenessDetector::default(),
             takeover_id: None,
             membership_tag: None,
             counted_digests: VecDeque::new(),
+            silence_found_at: None,
+            suspected_at: Instant::default(),
+            is_suspicion_new: false,
             unsent_total: None,
             initial_revision: None,
             published_revision: None,
@@ -152,6 +164,11 @@ impl Rounds {
     /// Returns whether the node is to test each of its links with a request.
     pub fn poll_probe(&mut self, now: Instant) -> bool {
         self.election.poll_probe(now)
+    }
+
+    /// Returns whether the node is to test each of its links quickly, because the initiator has lost neighbors.
+    pub fn poll_suspicion(&mut self) -> bool {
+        std::mem::take(&mut self.is_suspicion_new)
     }
 
     /// A smaller component that slewed its time would move the whole fleet's when it returns.
@@ -312,8 +329,10 @@ impl Rounds {
         id: EpochId,
         announcement: Announcement,
     ) {
-        let is_takeover =
-            (announcement.statement.get_lease()).is_some_and(|lease| lease.is_interrupted);
+        let is_takeover = (announcement.statement.get_lease()).is_some_and(|lease| {
+            (context.command.get_newest_lease())
+                .is_some_and(|held| lease.result.totals.get_site_count() < held.get_site_count())
+        });
         if !is_takeover
             || !holds_lease_of_term(context, id.rank)
             || self
@@ -361,6 +380,9 @@ impl Rounds {
         }
         let timing = statement.get_timing(parameters);
         if id.rank.is_gateway_term() {
+            if statement.suspects_loss {
+                (self.suspected_at, self.is_suspicion_new) = (started_at, true);
+            }
             (self.initial_revision).get_or_insert(statement.manifest_revision);
             let flood = &mut context.command.flood;
             let unannounced = (flood.superseded_before)
@@ -382,7 +404,8 @@ impl Rounds {
             let arrival = Arrival {
                 age: now - started_at,
                 max_age_error: announcement.max_age.saturating_sub(announcement.age),
-                is_idle: !context.command.is_in_round() || !holds_lease_of_term(context, id.rank),
+                is_idle: context.command.has_round_expired()
+                    || !holds_lease_of_term(context, id.rank),
             };
             self.lateness.add_sample(arrival, timing, has_slow_links);
         }
@@ -415,6 +438,18 @@ impl Rounds {
         let basis_id = announcement.get_basis_id(id);
         let followed_id =
             basis_id.filter(|id| held.is_some_and(|held| held.result_id.rank == id.rank));
+        let unproven = self.find_unproven_lease(context);
+        // A site that follows another term has no share in the basis.
+        let mut missing_powers = [Power::ZERO; 2];
+        if followed_id.is_some() || unproven.is_some() {
+            let commands = statement.held_commands.map(Power::from);
+            missing_powers = (context.command).compute_missing_powers(
+                started_at,
+                commands,
+                unproven,
+                is_initiator,
+            );
+        }
         let input = Input {
             id: self.id,
             offer: (self.power_cap).map_or(offer, |cap| offer.cap_powers(&cap, request.unit)),
@@ -423,7 +458,10 @@ impl Rounds {
                 .is_some_and(|id| self.epochs.is_counted(id) && self.epochs.find_mut(id).is_some()),
             is_idle: followed_id.is_none() || !context.command.is_in_round(),
             age: now - started_at,
-            reservation_term: self.compute_reservation_term(context, is_initiator),
+            revert_window: (context.command.controller.as_ref())
+                .map_or(RevertWindow::USUAL, Controller::get_revert_window),
+            missing_powers,
+            returned_powers: context.command.list_held_powers(now),
             membership_tag: *self
                 .membership_tag
                 .get_or_insert_with(|| context.rng.random()),
@@ -450,8 +488,7 @@ impl Rounds {
             earliest_started_at: announcement.compute_earliest_start(now),
             announcement,
             offer,
-            basis_site_count: held.map(|held| held.site_count),
-            basis_command: input.reservation_term.command,
+            basis: held.filter(|_| is_initiator).map(Box::new),
             follows_basis: input.follows_basis,
             engine,
             is_detached: false,

@@ -1,9 +1,10 @@
 //! What a node keeps about an epoch that it has joined.
 
+use crate::command::HeldLease;
 use crate::wire::announcement::{Announcement, EpochId};
 use crate::wire::lanes::DispatchEpoch;
 use nexbridge_dispatch::Offer;
-use nexbridge_types::{Instant, Power};
+use nexbridge_types::Instant;
 
 pub struct OpenEpoch {
     pub id: EpochId,
@@ -11,9 +12,8 @@ pub struct OpenEpoch {
     pub started_at: Instant,
     pub earliest_started_at: Instant,
     pub offer: Offer,
-    /// Only the initiator uses these two.
-    pub basis_site_count: Option<u32>,
-    pub basis_command: Power,
+    /// The lease whose sites the epoch counts separately. Only the initiator keeps it.
+    pub basis: Option<Box<HeldLease>>,
     pub follows_basis: bool,
     pub engine: DispatchEpoch,
     /// Set when the node's links have changed, after which the engine's link indexes are void.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// At the default period this lets an epoch take 24 s, several times what a mesh of diameter 80 needs.
-const MAX_OPEN_EPOCH_COUNT: usize = 32;
+const MAX_OPEN_EPOCH_COUNT: usize = 48;
 const MAX_DECLINE_COUNT: usize = 64;
 
 /// The knowledge that an epoch's total counts this node, and so the peers of `counted_links`.

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 /// 24 s at the default period. The seeds of older masks are dropped.
-const MAX_EPOCH_COUNT: usize = 32;
+const MAX_EPOCH_COUNT: usize = 48;
 /// A sum changes when a link below the node is reset.
 const MAX_SUM_COUNT: usize = 16;
 

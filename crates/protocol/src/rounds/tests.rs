@@ -7,6 +7,7 @@ use crate::context::Context;
 use crate::wire::announcement::*;
 use crate::wire::frame::{EpochFrame, Frame};
 use crate::wire::lanes::{EPOCH_LANE_COUNT, EpochSum, Layout, MAX_LANE_COUNT};
+use crate::wire::lease::*;
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Topic};
 use nexbridge_push_sum::gather::{GatherMessage, LinkSets, LinkState, Role};
 use nexbridge_types::*;
@@ -81,9 +82,12 @@ impl Site {
                     topic: Topic::NONE,
                 },
             },
-            start_ms: 600,
-            is_interrupted: false,
-            reservation: Default::default(),
+            times: AnnouncedTimes {
+                start: Milliseconds(600),
+                end: Milliseconds(2_000),
+                ..AnnouncedTimes::default()
+            },
+            holds: Default::default(),
         };
         let statement = Statement {
             layout: Layout::from_level(Level::FIRST),
@@ -99,6 +103,8 @@ impl Site {
             time: initiator.is_gateway().then(|| self.get_true_time()),
             duration_ms: 400,
             latency_ms: 400,
+            suspects_loss: false,
+            held_commands: Default::default(),
             basis: Basis::Lease(lease),
         };
         let secret = initiator.is_gateway().then_some(&GATEWAY_SECRET);
@@ -121,6 +127,7 @@ impl Site {
                 live: 1,
                 ..LinkSets::default()
             },
+            list_link_activities: &Vec::new,
             get_reply_timeout: &|| Duration::from_millis(60),
             has_slow_links: &|| false,
             command: &mut self.command,
@@ -155,7 +162,7 @@ fn altered_rank_result_unit_latency_or_time_of_a_gateway_is_ignored() {
         |_, statement| statement.latency_ms = u16::MAX,
         |_, statement| statement.time.as_mut().unwrap().0 += 3_600_000,
         |_, statement| alter_lease(statement, |lease| lease.result.totals.lanes[0] -= 1),
-        |_, statement| alter_lease(statement, |lease| lease.start_ms = 0),
+        |_, statement| alter_lease(statement, |lease| lease.times.start.0 = 0),
     ];
     for (index, alter) in alterations.into_iter().enumerate() {
         let mut site = Site::start();

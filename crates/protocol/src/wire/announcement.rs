@@ -2,14 +2,14 @@
 
 use super::DatagramError;
 use super::lanes::Layout;
+use super::lease::{AnnouncedLease, CoarsePower, Milliseconds};
 use super::record::{decode_value, encode_value};
 use crate::fleet_clock::{TimeHint, TimeSource};
 use bytes::BufMut;
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, LeaseTiming, Reservation, Topic};
-use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, LeaseTiming, Topic};
 use nexbridge_types::signed::{Signature, is_valid_signature, sign_bytes};
 use nexbridge_types::{
-    Encoded, FleetParameters, FleetTime, GatewaySet, Instant, NodeId, Power, SecretKey,
+    Encoded, FleetParameters, FleetTime, GatewaySet, Instant, NodeId, SecretKey,
 };
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -67,25 +67,16 @@ pub struct EpochResult {
     pub totals: FleetTotals,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct AnnouncedLease {
-    pub result: EpochResult,
-    /// From the start of the announced epoch. Its length is fixed, because it follows `is_interrupted`.
-    #[serde(with = "postcard::fixint::le")]
-    pub start_ms: u16,
-    /// Whether the sites' powers no longer sum to the previous lease's target.
-    pub is_interrupted: bool,
-    /// Its `command` is the initiator's, even if no site is lost. The announced epoch sums the next one for that.
-    #[serde(with = "fixed_length_reservation")]
-    pub reservation: Reservation,
-}
-
 /// The result whose sites an epoch counts separately, to tell whether any of them is missing.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Basis {
     None,
     /// That of an earlier term, until this term has a result.
-    Inherited(EpochId),
+    Inherited {
+        result_id: EpochId,
+        /// The new end of that term's newest lease, from the start of the announced epoch. Only a gateway's counts.
+        renewed_end: Option<Milliseconds>,
+    },
     Lease(AnnouncedLease),
 }
 
@@ -121,10 +112,16 @@ pub struct Statement {
     pub superseded_before: Option<FleetTime>,
     /// Only a gateway's counts.
     pub fallback: Fallback,
+    /// Whether a neighbor of the initiator has just fallen silent, so that many other sites may have. Only a gateway's
+    /// counts.
+    pub suspects_loss: bool,
     /// The measured duration of an epoch.
     pub duration_ms: u16,
     /// That duration, as far as it shows how long an announcement travels.
     pub latency_ms: u16,
+    /// The epoch sums the power that its basis assigns to the omitted sites at these two commands. The second is the
+    /// current one.
+    pub held_commands: [CoarsePower; 2],
     pub basis: Basis,
 }
 
@@ -153,7 +150,7 @@ impl Statement {
     pub fn get_lease(&self) -> Option<AnnouncedLease> {
         match self.basis {
             Basis::Lease(lease) => Some(lease),
-            Basis::None | Basis::Inherited(_) => None,
+            Basis::None | Basis::Inherited { .. } => None,
         }
     }
 
@@ -179,22 +176,18 @@ impl Statement {
 impl fmt::Display for Statement {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "latency {} ms", self.latency_ms)?;
-        let Some(AnnouncedLease {
-            result,
-            start_ms,
-            is_interrupted,
-            ..
-        }) = self.get_lease()
-        else {
+        let Some(AnnouncedLease { result, times, .. }) = self.get_lease() else {
             return Ok(());
         };
         write!(
             formatter,
-            ", result {} with {} sites and gateways {:b} {} in {start_ms} ms",
+            ", result {} with {} sites and gateways {:b} from {} ms in {} ms until {} ms",
             result.sequence,
             result.totals.get_site_count(),
             result.gateways.0,
-            if is_interrupted { "switches" } else { "ramps" }
+            times.start.0,
+            times.ramp_duration.0,
+            times.end.0
         )
     }
 }
@@ -291,7 +284,7 @@ impl Announcement {
 
     pub(crate) fn get_basis_id(&self, id: EpochId) -> Option<EpochId> {
         match self.statement.basis {
-            Basis::Inherited(basis_id) => Some(basis_id),
+            Basis::Inherited { result_id, .. } => Some(result_id),
             Basis::None | Basis::Lease(_) => self.get_result_id(id),
         }
     }
@@ -358,49 +351,16 @@ mod fixed_length_totals {
     }
 }
 
-/// Its powers need only a small relative error, and a fixed length for the same reason.
-mod fixed_length_reservation {
-    use super::*;
-    use serde::{Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(value: &Reservation, output: S) -> Result<S::Ok, S::Error> {
-        [
-            value.command,
-            value.power,
-            value.lowest_power,
-            value.highest_power,
-        ]
-        .map(|power| (power.0 as f32).to_le_bytes())
-        .serialize(output)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Reservation, D::Error> {
-        let [command, power, lowest_power, highest_power] = <[[u8; 4]; 4]>::deserialize(input)?
-            .map(|bytes| {
-                Power(f32::from_le_bytes(bytes) as i64)
-                    .clamp(-MAX_SETPOINT_POWER, MAX_SETPOINT_POWER)
-            });
-        Ok(Reservation {
-            command,
-            power,
-            lowest_power,
-            highest_power,
-        })
-    }
-}
-
 /// Rounds to the nearest value and saturates.
 mod milliseconds {
     use super::*;
     use serde::{Deserializer, Serializer};
 
     pub fn serialize<S: Serializer>(duration: &Duration, output: S) -> Result<S::Ok, S::Error> {
-        let count = u16::try_from((duration.as_micros() + 500) / 1_000).unwrap_or(u16::MAX);
-        count.to_le_bytes().serialize(output)
+        Milliseconds::from(*duration).serialize(output)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
-        let count = u16::from_le_bytes(Deserialize::deserialize(input)?);
-        Ok(Duration::from_millis(count.into()))
+        Milliseconds::deserialize(input).map(Duration::from)
     }
 }

@@ -1,8 +1,9 @@
 //! The push-sum lanes of a dispatch epoch, and their conversion to fleet totals.
 
 use super::announcement::{EpochResult, Statement};
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Offer, Reservation, define_lanes};
+use nexbridge_dispatch::{FleetTotals, HOLD_COUNT, LANE_COUNT, LaneUnit, Offer, define_lanes};
 use nexbridge_push_sum::gather::{Gather, GatherMessage, Sum};
+use nexbridge_types::battery::RevertWindow;
 use nexbridge_types::{GatewaySet, Level, NodeId, Power, SUPPORTED_LEVELS};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -19,8 +20,13 @@ define_lanes! {
     AGE_LANE;
     /// Counts the sites that deliver nothing under the leases of the basis's term, as after a restart.
     IDLE_LANE;
-    /// Their sums are the power that the newest lease assigns to the sites that the epoch omits, and its two limits.
-    RESERVATION_LANES[3];
+    /// The earliest and the latest time after a write at which the site's inverter reverts.
+    REVERT_LANES[2];
+    /// At each of the statement's `held_commands`, the initiator adds the shares of all sites that the leases count,
+    /// and each site subtracts its own.
+    MISSING_POWER_LANES[2];
+    /// For each hold of the announced lease, the part that the site delivers.
+    RETURNED_POWER_LANES[HOLD_COUNT];
     end = pub EPOCH_LANE_COUNT
 }
 
@@ -32,8 +38,10 @@ const TEST_LANE: usize = EPOCH_LANE_COUNT;
 pub const MAX_LANE_COUNT: usize = 62;
 const _: () = assert!(TEST_LANE < MAX_LANE_COUNT);
 
-/// The sum of the ages of 500,000 sites then fits the lane.
-const AGE_UNIT: Duration = Duration::from_millis(10);
+/// The sum of the durations of 500,000 sites then fits a lane.
+const DURATION_UNIT: Duration = Duration::from_millis(10);
+/// Bounds how long a site that lies about its inverter can delay a takeover. It is a timeout of 4 s that is 2 s late.
+const MAX_REVERT_TIME: Duration = Duration::from_secs(6);
 
 pub type DispatchEpoch = Gather<MAX_LANE_COUNT>;
 pub type EpochSum = Sum<MAX_LANE_COUNT>;
@@ -82,7 +90,9 @@ pub(crate) struct Input {
     pub membership_tag: i32,
     pub age: Duration,
     pub is_withholding: bool,
-    pub reservation_term: Reservation,
+    pub revert_window: RevertWindow,
+    pub missing_powers: [Power; 2],
+    pub returned_powers: [Power; HOLD_COUNT],
 }
 
 impl Input {
@@ -91,9 +101,10 @@ impl Input {
         lanes[..LANE_COUNT].copy_from_slice(&self.offer.lanes);
         lanes[GATEWAY_LANE] = i32::from(GatewaySet::from_iter([self.id]).0)
             + (i32::from(self.is_withholding) << u16::BITS);
-        let term = self.reservation_term;
-        let powers = [term.power, term.lowest_power, term.highest_power];
-        for (lane, power) in RESERVATION_LANES.into_iter().zip(powers) {
+        let missing = MISSING_POWER_LANES.into_iter().zip(self.missing_powers);
+        for (lane, power) in
+            missing.chain(RETURNED_POWER_LANES.into_iter().zip(self.returned_powers))
+        {
             lanes[lane] = unit.encode(power.0 as f64);
         }
         if !self.id.is_gateway() {
@@ -103,19 +114,47 @@ impl Input {
             lanes[BASIS_LANE] = i32::from(self.follows_basis);
             lanes[IDLE_LANE] = i32::from(self.is_idle);
             lanes[MEMBERSHIP_LANE] = self.membership_tag;
-            lanes[AGE_LANE] = self.age.div_duration_f64(AGE_UNIT).round() as i32;
+            let encode =
+                |duration: Duration| duration.div_duration_f64(DURATION_UNIT).round() as i32;
+            lanes[AGE_LANE] = encode(self.age);
+            let bounds = [self.revert_window.earliest, self.revert_window.latest];
+            for (lane, bound) in REVERT_LANES.into_iter().zip(bounds) {
+                lanes[lane] = encode(MAX_REVERT_TIME.min(bound));
+            }
         }
         lanes
+    }
+}
+
+/// The power that the leases assign to the sites that a total omits, at two commands.
+#[derive(Clone, Copy)]
+pub(crate) struct MissingPower {
+    commands: [Power; 2],
+    powers: [Power; 2],
+}
+
+impl MissingPower {
+    /// Returns the power at the nearest command between the two.
+    pub fn interpolate(&self, command: Power) -> Power {
+        let ([first, second], [first_power, second_power]) = (self.commands, self.powers);
+        if first == second {
+            return first_power;
+        }
+        let weight = ((command - first).0 as f64 / (second - first).0 as f64).clamp(0.0, 1.0);
+        first_power + Power((weight * (second_power - first_power).0 as f64) as i64)
     }
 }
 
 /// The sum of an epoch's inputs.
 pub(crate) struct Gathered {
     pub result: EpochResult,
-    pub mean_age: Duration,
     pub idle_site_count: u32,
+    pub mean_age: Duration,
     pub has_withholding_site: bool,
-    pub reservation: Reservation,
+    /// The means of the sites' bounds.
+    pub revert_window: RevertWindow,
+    pub missing_power: MissingPower,
+    pub returned_powers: [Power; HOLD_COUNT],
 }
 
 impl Gathered {
@@ -123,7 +162,6 @@ impl Gathered {
         sequence: u32,
         statement: &Statement,
         basis_site_count: Option<u32>,
-        basis_command: Power,
         lanes: [i32; MAX_LANE_COUNT],
     ) -> Self {
         if statement.layout.level.is_test() {
@@ -135,8 +173,10 @@ impl Gathered {
             unit,
             topic: statement.topic,
         };
-        let [power, lowest_power, highest_power] =
-            RESERVATION_LANES.map(|lane| Power(unit.decode(lanes[lane])));
+        let decode_mean =
+            |lane: usize| DURATION_UNIT * lanes[lane] as u32 / totals.get_site_count().max(1);
+        let has_sites = totals.get_site_count() > 0;
+        let [earliest, latest] = REVERT_LANES.map(|lane| decode_mean(lane).min(MAX_REVERT_TIME));
         Self {
             result: EpochResult {
                 sequence,
@@ -145,14 +185,18 @@ impl Gathered {
                 keeps_basis: basis_site_count == Some(lanes[BASIS_LANE] as u32),
                 totals,
             },
-            mean_age: AGE_UNIT * lanes[AGE_LANE] as u32 / totals.get_site_count().max(1),
-            reservation: Reservation {
-                command: basis_command,
-                power,
-                lowest_power,
-                highest_power,
-            },
             idle_site_count: lanes[IDLE_LANE] as u32,
+            mean_age: decode_mean(AGE_LANE),
+            revert_window: if has_sites {
+                RevertWindow { earliest, latest }
+            } else {
+                RevertWindow::USUAL
+            },
+            missing_power: MissingPower {
+                commands: statement.held_commands.map(Power::from),
+                powers: MISSING_POWER_LANES.map(|lane| Power(unit.decode(lanes[lane]))),
+            },
+            returned_powers: RETURNED_POWER_LANES.map(|lane| Power(unit.decode(lanes[lane]))),
             has_withholding_site: lanes[GATEWAY_LANE] >> u16::BITS != 0,
         }
     }

@@ -4,6 +4,7 @@ pub mod announcement;
 pub mod datagram;
 pub mod frame;
 pub mod lanes;
+pub mod lease;
 pub mod mix;
 pub mod parameters;
 mod record;

@@ -40,7 +40,10 @@ fn burst_of_loss_that_cuts_off_sites_or_the_gateway_moves_no_power() {
             }
             network.run_for(0.01);
             let sum_w = sum_power_w(&network);
-            assert!((sum_w - COMMAND_W).abs() < COMMAND_W / 200, "{sum_w} W");
+            assert!(
+                (sum_w - COMMAND_W).abs() < COMMAND_W / 200,
+                "{sum_w} W at step {step} of {cut_indexes:?}"
+            );
         }
     }
 }
@@ -365,8 +368,7 @@ fn small_island_whose_balancing_exceeds_the_command_stops_before_its_takeover() 
 }
 
 #[test]
-#[should_panic(expected = "above the command")]
-fn known_issue_island_whose_balancing_flow_exceeds_the_command_is_not_absorbed() {
+fn island_whose_balancing_flow_exceeds_the_command_is_absorbed() {
     assert_split_stays_below_command(10.0, 3, COMMAND_W, COMMAND_W, 0.0);
 }
 

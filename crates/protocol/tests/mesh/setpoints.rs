@@ -359,6 +359,7 @@ fn removal_of_a_key_revives_no_setpoint_that_it_has_superseded() {
     network.partition(&[3]);
     submit_and_revoke(&mut network, 6);
     network.run_for(4.0);
+    network.manifest.parameters.revision += 1;
     apply_manifest(&mut network, 0..7);
     network.blocked.clear();
     for _ in 0..100 {

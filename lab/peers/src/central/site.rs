@@ -11,7 +11,7 @@ use nexbridge_dispatch::{
     Controller, FleetTotals, LaneUnit, Lease, LeaseTiming, Offer, OfferRequest, Topic,
 };
 use nexbridge_scenario::{Scenario, Site};
-use nexbridge_types::{GatewaySet, Instant, Power, SecretKey};
+use nexbridge_types::{Instant, Power, SecretKey};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rumqttc::QoS;
@@ -84,23 +84,15 @@ impl SiteState {
         let Some(report) = self.reports.find_report(command.round) else {
             return;
         };
-        let lease = Lease {
-            announced_at: now,
-            start: now,
-            timing: TIMING,
-            is_interrupted: true,
-            totals: FleetTotals {
-                topic: Topic::NONE,
-                lanes: command.lanes,
-                unit: self.unit,
-            },
-            offer: Offer {
-                lanes: report.lanes,
-            },
-            gateways: GatewaySet::default(),
-            holds_command: true,
-            reservation: Default::default(),
+        let totals = FleetTotals {
+            topic: Topic::NONE,
+            lanes: command.lanes,
+            unit: self.unit,
         };
+        let offer = Offer {
+            lanes: report.lanes,
+        };
+        let lease = Lease::new(now, TIMING, totals, offer).with_start(now, true);
         self.controller.handle_lease(now, lease);
         let Some(setpoint) = command.setpoint else {
             return;

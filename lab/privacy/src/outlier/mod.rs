@@ -25,7 +25,7 @@ struct Estimator {
     list_features: fn(&Visit) -> Vec<f64>,
 }
 
-const ESTIMATORS: [Estimator; 9] = {
+const ESTIMATORS: [Estimator; 10] = {
     const fn define(
         name: &'static str,
         time_index: usize,
@@ -52,6 +52,9 @@ const ESTIMATORS: [Estimator; 9] = {
         define("balancing and gross power", 1, |visit| {
             [&[visit.direction], &visit.power_shares[..]].concat()
         }),
+        define("held power after its crash", 1, |visit| {
+            list_held_features(visit, visit.held_share)
+        }),
         define("sustainable power", 0, list_sustainable_features),
         define("status lanes as it leaves", 1, list_status_features),
         define("all of the above", 1, |visit| {
@@ -60,12 +63,30 @@ const ESTIMATORS: [Estimator; 9] = {
                 &list_status_features(visit)[1..],
                 &visit.stored_steps[..],
                 &visit.power_shares,
-                &[visit.time_to_band],
+                &[visit.time_to_band, visit.held_share],
             ]
             .concat()
         }),
     ]
 };
+
+/// It gets a held power that shows the distance, and must then miss the goal.
+const CONTROL: Estimator = Estimator {
+    name: "control: a hold that leaks",
+    time_index: 1,
+    list_features: |visit| list_held_features(visit, visit.leaked_held_share),
+};
+
+/// The differences compare the hold with the site's steps in the curve and in the metered power.
+fn list_held_features(visit: &Visit, held_share: f64) -> Vec<f64> {
+    let [balancing_share, gross_share] = visit.power_shares;
+    vec![
+        visit.direction,
+        held_share,
+        held_share - balancing_share,
+        held_share - gross_share,
+    ]
+}
 
 fn list_sustainable_features(visit: &Visit) -> Vec<f64> {
     let is_informative = f64::from(visit.sustainable_step != 0.0);
@@ -131,6 +152,7 @@ impl Estimator {
 pub struct OutlierReport {
     visit_count: usize,
     estimators: Vec<EstimatorResult>,
+    control: EstimatorResult,
     /// The RMS error on the site's discharge limit, from the step of available power.
     limit_error_w: f64,
 }
@@ -158,8 +180,17 @@ impl OutlierReport {
                 .iter()
                 .map(|estimator| estimator.measure_errors(&visits))
                 .collect(),
+            control: CONTROL.measure_errors(&visits),
             limit_error_w: compute_rms(visits.iter().map(|visit| visit.limit_error_w)),
         })
+    }
+
+    /// The goal is no bound, so only a control that the estimator does not break is a failure.
+    pub fn list_failures(&self) -> Vec<String> {
+        let error = self.control.all_sites;
+        let message =
+            format!("the control has an error of {error:.2} points, expected under {GOAL_ERROR}");
+        Vec::from_iter((error >= GOAL_ERROR).then_some(message))
     }
 }
 
@@ -175,7 +206,7 @@ impl fmt::Display for OutlierReport {
             "  {:28}all sites  smallest fifth  largest fifth",
             "RMS error (points)"
         )?;
-        for result in &self.estimators {
+        for result in self.estimators.iter().chain([&self.control]) {
             writeln!(
                 formatter,
                 "  {:28}{:9.2}{:16.2}{:15.2}",

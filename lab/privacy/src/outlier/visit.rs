@@ -20,6 +20,7 @@ const VISIT_PERIOD_S: f64 = 30.0;
 /// Within each period, when the site starts and when it is killed.
 const JOIN_TIME_S: f64 = 8.0;
 const LEAVE_TIME_S: f64 = 24.0;
+const MAX_DISTANCE_PERCENT: f64 = 30.0;
 const CENTER_KNOT_LANE: usize = 3;
 const TIME_TO_BAND_LANE: usize = 13;
 /// The number of results after which the same sustainable power is summed again.
@@ -38,6 +39,10 @@ pub struct Visit {
     /// The balancing power, and the gross power's step, as shares of the site's rating.
     pub power_shares: [f64; 2],
     pub time_to_band: f64,
+    /// The held power that the leases state after the site has died, as a share of its rating. Zero if none does.
+    pub held_share: f64,
+    /// The same for a hold that the control has made proportional to the distance.
+    pub leaked_held_share: f64,
     /// From the energy that the site can deliver or absorb in an hour, whichever is less.
     pub sustainable_step: f64,
     /// The steps of `STATUS_LANES` in that period when the site leaves, as shares of its rating. Unlike those of its
@@ -53,6 +58,8 @@ struct Sample {
     period: SustainedPeriod,
     totals: FleetTotals,
     report: RoundReport,
+    /// The sum of the holds of its first lease.
+    held_w: f64,
 }
 
 impl Sample {
@@ -107,6 +114,13 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
         get_value(leaving) - get_value(before[before.len() - 1])
     };
     let balancing_w = measure_change(&|sample| sample.decode_lane(CENTER_KNOT_LANE));
+    let compute_held_share = |get_held_w: &dyn Fn(&Sample) -> f64| {
+        let holds_w = after.iter().map(|sample| get_held_w(sample));
+        holds_w
+            .max_by(|left, right| left.abs().total_cmp(&right.abs()))
+            .unwrap_or(0.0)
+            / rating_w
+    };
     let direction = (100.0 * join_step_wh / capacity_wh - mean_percent).signum();
 
     let period = if direction > 0.0 {
@@ -120,7 +134,7 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
         &Vec::from_iter(before.iter().copied().filter(has_period)),
         |sample| sample.report.sustainable_power.0 as f64,
     )?;
-    let [settled, left] = [present.clone(), after].map(|mut samples| {
+    let [settled, left] = [present.clone(), after.clone()].map(|mut samples| {
         samples.retain(has_period);
         samples
     });
@@ -142,6 +156,10 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
             direction * measure_change(&|sample| sample.report.gross_power.0 as f64),
         ]
         .map(|power_w| power_w / rating_w),
+        held_share: compute_held_share(&|sample| sample.held_w),
+        leaked_held_share: compute_held_share(&|sample| {
+            sample.held_w.abs() * distances[1] / MAX_DISTANCE_PERCENT
+        }),
         time_to_band: direction * f64::from(leaving.totals.lanes[TIME_TO_BAND_LANE]) * rating_w
             / capacity_wh,
         // A figure that may be the site's rating says nothing about its energy.
@@ -176,7 +194,7 @@ fn build_scenario(
     })?;
     for (index, site) in scenario.sites[resident_count..].iter_mut().enumerate() {
         site.initial_soc_percent +=
-            rng.random_range(5.0..30.0) * if rng.random() { 1.0 } else { -1.0 };
+            rng.random_range(5.0..MAX_DISTANCE_PERCENT) * if rng.random() { 1.0 } else { -1.0 };
         let start_s = VISIT_PERIOD_S * (index + 1) as f64;
         let outages = [
             (0.0, Some(start_s + JOIN_TIME_S)),
@@ -222,8 +240,11 @@ fn drain_samples(simulation: &mut Simulation, observer: NodeId) -> Vec<Sample> {
                             .expect("every epoch sums a sustained period"),
                         totals: lease.result.totals,
                         report: lease.result.totals.build_report(Power::ZERO),
+                        held_w: (lease.holds.iter())
+                            .map(|hold| Power::from(hold.power).0 as f64)
+                            .sum(),
                     };
-                    samples.insert(time_s.to_bits(), sample);
+                    samples.entry(time_s.to_bits()).or_insert(sample);
                 }
             }
         }
@@ -289,6 +310,12 @@ mod tests {
             assert!(
                 (final_rating_step - 1.0).abs() < 0.01,
                 "{final_rating_step}"
+            );
+            // A site this far out balances at full power, so its hold gives only the side.
+            assert!(
+                (visit.held_share - visit.direction).abs() < 0.1,
+                "held_share is {}",
+                visit.held_share
             );
             assert!(
                 visit.limit_error_w.abs() < 100.0,

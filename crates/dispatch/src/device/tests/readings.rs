@@ -67,7 +67,8 @@ fn battery_that_is_overridden_from_the_start_never_enters_service() {
     let mut controller = Controller::new(build_parameters(Inverter::IDEAL, 1).nameplate);
     controller.handle_setpoint(Instant(0));
     let mut center_w = 0;
-    for step in 20..36 {
+    // The site writes nothing for one revert timeout.
+    for step in 20..40 {
         let now = Instant(step * 500_000);
         let reading = BatteryReading {
             power: Power(if step == 20 { 500_000 } else { 700_000 }),

@@ -14,7 +14,7 @@ use nexbridge_dispatch::{
     Controller, FleetTotals, LANE_COUNT, LaneUnit, Lease, LeaseTiming, Offer, OfferRequest,
 };
 use nexbridge_types::service::SustainedPeriod;
-use nexbridge_types::{Energy, FleetParameters, GatewaySet, Instant, Power};
+use nexbridge_types::{Energy, FleetParameters, Instant, Power};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
@@ -79,7 +79,7 @@ enum Event {
 #[derive(Clone, Copy)]
 struct EpochResult {
     totals: FleetTotals,
-    is_interrupted: bool,
+    is_switch: bool,
 }
 
 pub struct Fleet {
@@ -185,7 +185,7 @@ impl Fleet {
             .filter(|site| site.is_running && site.is_counted && site.controller.is_delivering());
         self.open_results.push_back(EpochResult {
             totals: sum,
-            is_interrupted: delivering_sites.count() as u32 != self.totals.get_site_count(),
+            is_switch: delivering_sites.count() as u32 != self.totals.get_site_count(),
         });
         self.now += EPOCH_PERIOD;
     }
@@ -303,32 +303,21 @@ impl Site {
         let error_us = (self.wave_phase * START_TIME_DEVIATION_S * 1e6) as i64;
         let wave_start_us = now.0 - now.0 % EPOCH_PERIOD.as_micros() as u64;
         let announced_at = Instant(wave_start_us.saturating_add_signed(error_us));
-        if let Some(EpochResult {
-            totals,
-            is_interrupted,
-        }) = result
-        {
+        if let Some(EpochResult { totals, is_switch }) = result {
             let offer = self
                 .open_offers
                 .pop_front()
                 .filter(|offer| offer.lanes != Offer::EMPTY.lanes);
             self.is_counted = offer.is_some();
-            let lead = if is_interrupted {
+            let lead = if is_switch {
                 LEASE_TIMING.get_lead()
             } else {
                 LEASE_TIMING.get_regular_lead()
             };
-            let lease = Lease {
-                announced_at,
-                start: announced_at + lead,
-                timing: LEASE_TIMING,
-                is_interrupted,
-                totals,
-                offer: offer.unwrap_or(Offer::EMPTY),
-                gateways: GatewaySet(1),
-                holds_command: true,
-                reservation: Default::default(),
-            };
+            let offer = offer.unwrap_or(Offer::EMPTY);
+            let mut lease = Lease::new(announced_at, LEASE_TIMING, totals, offer)
+                .with_start(announced_at + lead, is_switch);
+            lease.times.renewal_at = announced_at + LEASE_TIMING.get_regular_lead();
             self.controller.handle_status_totals(&totals);
             self.controller.handle_lease(now, lease);
         }

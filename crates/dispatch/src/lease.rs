@@ -1,0 +1,113 @@
+//! The permission to use an epoch's totals, and the instants at which it applies.
+
+use crate::hold::{HOLD_COUNT, Hold, OwnHold};
+use crate::offer::{FleetTotals, Offer};
+use crate::timing::LeaseTiming;
+use nexbridge_types::{GatewaySet, Instant, Power};
+use std::time::Duration;
+
+/// What an announcement states about the times of its lease, on the clock of the node that holds it.
+#[derive(Clone, Copy, Debug)]
+pub struct LeaseTimes {
+    pub start: Instant,
+    /// Of the change from whatever the site delivers at `start`.
+    pub ramp_duration: Duration,
+    /// When the ramp to 0 W starts, unless a later lease has started.
+    pub end: Instant,
+    pub final_ramp_duration: Duration,
+    /// All sites restart their revert timers at every multiple of the period from this instant. The announcement
+    /// confirms the renewal that is one period earlier.
+    pub renewal_at: Instant,
+    /// The spacing of the instants at which a ramp changes the power. It divides the period.
+    pub step_interval: Duration,
+}
+
+impl LeaseTimes {
+    /// Returns the last step up to `time`.
+    pub fn find_last_step(&self, time: Instant) -> Instant {
+        find_grid_instant(self.renewal_at, self.step_interval, time)
+    }
+}
+
+/// Returns the last instant up to `time` that is a multiple of `interval` from `origin`.
+pub(crate) fn find_grid_instant(origin: Instant, interval: Duration, time: Instant) -> Instant {
+    let phase_us = (time.0 as i64 - origin.0 as i64).rem_euclid(interval.as_micros() as i64);
+    time - Duration::from_micros(phase_us as u64)
+}
+
+#[derive(Clone, Copy)]
+pub struct Lease {
+    /// Orders the leases of successive announcements.
+    pub announced_at: Instant,
+    pub times: LeaseTimes,
+    pub timing: LeaseTiming,
+    pub totals: FleetTotals,
+    /// This site's term of `totals`: [`Offer::EMPTY`] if they omit it.
+    pub offer: Offer,
+    /// The gateways that `totals` count. Empty unless a gateway has signed the lease.
+    pub gateways: GatewaySet,
+    /// Whether `gateways` are a quorum. Otherwise the lease's target is zero.
+    pub holds_command: bool,
+    /// What the sites that `totals` omit still deliver, newest loss first.
+    pub holds: [Hold; HOLD_COUNT],
+    /// Set if this site is one of them.
+    pub own_hold: Option<OwnHold>,
+}
+
+impl Lease {
+    /// Returns a lease that holds the command, without lost sites and with a regular ramp from `announced_at`.
+    pub fn new(
+        announced_at: Instant,
+        timing: LeaseTiming,
+        totals: FleetTotals,
+        offer: Offer,
+    ) -> Self {
+        Self {
+            announced_at,
+            times: timing.build_times(announced_at, &totals),
+            timing,
+            totals,
+            offer,
+            gateways: GatewaySet::default(),
+            holds_command: true,
+            holds: Default::default(),
+            own_hold: None,
+        }
+    }
+
+    /// Returns the lease with a ramp from `start`, which is quick if `is_switch`.
+    pub fn with_start(mut self, start: Instant, is_switch: bool) -> Self {
+        self.times.start = start;
+        self.times.ramp_duration = self.timing.select_ramp_duration(is_switch);
+        self
+    }
+
+    /// Whether its ramp is quick, because the sites' powers no longer sum to the previous lease's target.
+    pub fn is_switch(&self) -> bool {
+        self.times.ramp_duration < self.timing.period
+    }
+
+    /// Returns the power of the counted and the lost sites together.
+    pub fn get_target(&self, command: Power) -> Power {
+        if self.holds_command {
+            command
+        } else {
+            Power::ZERO
+        }
+    }
+
+    /// Returns this site's power at `time`, if no ramp is under way.
+    pub(crate) fn compute_site_power(&self, time: Instant, command: Power) -> Power {
+        let target = self.get_target(command);
+        let weigh = |power: Power, hold: &Hold| {
+            Power((power.0 as f64 * hold.compute_weight(time, target)) as i64)
+        };
+        if let Some(own) = &self.own_hold {
+            return weigh(own.power, &own.hold);
+        }
+        let remainder = (self.holds.iter()).fold(target, |remainder, hold| {
+            remainder - weigh(hold.power, hold)
+        });
+        self.totals.compute_site_power(&self.offer, remainder)
+    }
+}

@@ -1,0 +1,112 @@
+//! What the total of an initiator's epoch shows about the sites of its basis.
+
+use crate::command::HeldLease;
+use crate::wire::lanes::Gathered;
+use nexbridge_dispatch::FleetTotals;
+use nexbridge_types::{Energy, Instant, Power};
+
+/// A reversal of the command moves half a tolerance at sites with this share of the capacity.
+const MAX_MINOR_SHARE: f64 = 0.0025;
+/// A hold may exceed what the offered limits explain by the ratings of this many mean sites, which may have joined.
+const UNEXPLAINED_SITE_COUNT: i64 = 4;
+
+/// An epoch of the issuer's term that has finished.
+pub struct FinishedEpoch {
+    pub gathered: Gathered,
+    pub started_at: Instant,
+    pub has_quorum: bool,
+    /// The nodes that the total omits although they are running and connected.
+    pub withdrawn_count: u32,
+    /// The lease whose sites it has counted separately.
+    pub basis: Option<HeldLease>,
+}
+
+impl FinishedEpoch {
+    pub fn get_site_count(&self) -> u32 {
+        self.gathered.result.totals.get_site_count()
+    }
+
+    pub fn has_same_sites(&self, other: &Self) -> bool {
+        self.gathered.result.membership_digest == other.gathered.result.membership_digest
+    }
+
+    /// Counts the sites of the basis that it omits, or that have restarted. It is a lower bound.
+    pub fn count_lost_sites(&self) -> u32 {
+        let basis_count = self.basis.as_ref().map_or(0, HeldLease::get_site_count);
+        let kept_count = (self.get_site_count()).saturating_sub(self.gathered.idle_site_count);
+        basis_count.saturating_sub(kept_count)
+    }
+
+    /// Whether withdrawals explain `gateway_count` lost gateways, and the lost sites apart from a minor share.
+    pub fn explains_by_withdrawals(&self, gateway_count: u32) -> bool {
+        let unexplained_count =
+            (self.count_lost_sites() + gateway_count).saturating_sub(self.withdrawn_count);
+        self.withdrawn_count > 0
+            && f64::from(unexplained_count)
+                <= (MAX_MINOR_SHARE * f64::from(self.get_site_count()))
+                    .min(self.withdrawn_count.into())
+    }
+
+    /// Whether it lacks a major part of `previous`, and only nodes that have withdrawn. They still follow the leases.
+    pub fn lacks_only_withdrawn_nodes(&self, previous: &Self) -> bool {
+        let (result, previous_result) = (&self.gathered.result, &previous.gathered.result);
+        let gateway_count = (previous_result.gateways.0 & !result.gateways.0).count_ones();
+        self.explains_by_withdrawals(gateway_count)
+            && (is_major_loss(get_capacity(&previous_result.totals), &result.totals)
+                || previous.has_quorum && !self.has_quorum)
+    }
+
+    /// Whether it counts every site of `lease`.
+    pub fn keeps_sites(&self, lease: &HeldLease) -> bool {
+        let result = &self.gathered.result;
+        // `lease` may have sites that the basis lacked.
+        result.keeps_basis && self.get_site_count() >= lease.get_site_count()
+            || result.membership_digest == lease.membership_digest
+    }
+
+    /// Whether the gateway that has issued `basis` is lost, and this term has replaced its own.
+    pub fn lacks_initiator_of(&self, basis: &HeldLease) -> bool {
+        let index = basis.initiator.get_gateway_index();
+        index.is_some_and(|index| !self.gathered.result.gateways.contains_index(index))
+    }
+
+    /// Returns the power at `command` of the sites of `basis` that it omits. No audit covers its lanes, so it is
+    /// limited to the command or to what those sites have offered.
+    pub fn measure_held_power(&self, basis: &HeldLease, command: Power) -> Power {
+        let power = self.gathered.missing_power.interpolate(command);
+        limit_power(power, command, &basis.totals, &self.gathered.result.totals)
+    }
+
+    /// Returns the part of the hold `index` of `basis` that the counted sites deliver. It is limited likewise.
+    pub fn measure_returned_power(&self, basis: &HeldLease, index: usize) -> Power {
+        let (gathered, hold) = (&self.gathered, &basis.holds[index]);
+        let mut power = gathered.returned_powers[index];
+        // A site that has yet to learn that it is omitted still reports a share.
+        if index == 0 && gathered.result.keeps_basis {
+            power -= gathered.missing_power.interpolate(hold.command);
+        }
+        limit_power(power, hold.power, &gathered.result.totals, &basis.totals)
+    }
+}
+
+/// Limits `power` to the range that spans zero, `allowed`, and the limits that `larger` has and `smaller` lacks.
+fn limit_power(power: Power, allowed: Power, larger: &FleetTotals, smaller: &FleetTotals) -> Power {
+    let [lowest, highest] = [Power(i64::MIN), Power(i64::MAX)].map(|limit| {
+        let offered = larger.clamp_power(limit);
+        let margin = offered.0 * UNEXPLAINED_SITE_COUNT / i64::from(larger.get_site_count().max(1));
+        offered - smaller.clamp_power(limit) + Power(margin)
+    });
+    power.clamp(
+        lowest.min(allowed).min(Power::ZERO),
+        highest.max(allowed).max(Power::ZERO),
+    )
+}
+
+pub fn get_capacity(totals: &FleetTotals) -> Energy {
+    totals.build_report(Power::ZERO).in_service_capacity
+}
+
+pub fn is_major_loss(previous_capacity: Energy, totals: &FleetTotals) -> bool {
+    (previous_capacity - get_capacity(totals)).0 as f64
+        > MAX_MINOR_SHARE * previous_capacity.0 as f64
+}

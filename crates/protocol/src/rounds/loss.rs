@@ -1,0 +1,248 @@
+//! What the sites of one loss still deliver, and until when. `journal/takeover.md` has the reasoning.
+//!
+//! A dead, a paused and a cut-off site all hold their last power until about one revert timeout after the last
+//! renewal that an announcement has confirmed. So the survivors need not tell them apart: each loss is a [`Hold`].
+
+use super::finished_epoch::{FinishedEpoch, get_capacity, is_major_loss};
+use super::history::{FaultWindow, History};
+use super::latency::MAX_AGE_FACTOR;
+use crate::command::HeldLease;
+use crate::context::LinkActivity;
+use nexbridge_dispatch::{Hold, INSTANT_MARGIN, LeaseTiming, MAX_TRANSIENT};
+use nexbridge_types::{Energy, Instant, Power};
+
+/// An initiator without a gateway majority stops its side within a period and this many latencies of the last
+/// announcement that both sides have heard. They cover an epoch that meets the split, and the flood of its result.
+const SUCCESSION_LATENCY_COUNT: u32 = 3;
+
+#[derive(Clone, Copy)]
+pub struct PreviousResult {
+    capacity: Energy,
+    membership_digest: i32,
+    /// The sites were running until then.
+    pub heard_until: Instant,
+}
+
+pub struct Loss {
+    pub hold: Hold,
+    /// The announcement of the first result that omits the sites.
+    pub leased_at: Option<Instant>,
+    /// Whether the sites have a gateway or have only withdrawn. Only the old result allows for both answers.
+    may_hear_commands: bool,
+    /// The result before the loss. `None` if the loss is that of the command.
+    pub previous: Option<PreviousResult>,
+    /// Whether a change of the command needs a switch at once. It is public, so it may affect an announcement's time.
+    pub is_major: bool,
+    /// Whether the survivors must replace the power by a switch. It depends on charge levels.
+    needs_switch: bool,
+    /// An upper bound of the hold's end. Unlike that, it depends on no charge level.
+    pub ended_at: Instant,
+    /// Whether a later total has counted exactly the sites of `previous`.
+    pub has_returned: bool,
+    /// As announced.
+    pub switch_at: Option<Instant>,
+}
+
+impl Loss {
+    /// Returns the loss of the sites of `basis` that `epoch` omits.
+    pub fn from_total(epoch: &FinishedEpoch, basis: &HeldLease, evidence: &Evidence) -> Self {
+        let (history, gathered) = (evidence.history, &epoch.gathered);
+        let window = estimate_fault_window(epoch, basis, evidence);
+        // If they may have heard a command, they are presumed to follow it. The fleet is otherwise between the two.
+        let (commanded_at, command) = history.find_command(window.silent_from - gathered.mean_age);
+        let last_write = (history.find_last_write(window))
+            .max(commanded_at + gathered.mean_age)
+            .min(window.silent_from);
+        let lease_ends =
+            (history.find_lease_ends(window)).unwrap_or(basis.times.end..=basis.times.end);
+        let renewal =
+            (history.find_lease(window.heard_until).unwrap_or(basis)).get_confirmed_renewal();
+        // The previous total has the timers of the lost sites too.
+        let revert_window = &evidence.previous.unwrap_or(epoch).gathered.revert_window;
+        let mut lease_end = *lease_ends.end();
+        if basis.has_quorum && epoch.lacks_initiator_of(basis) {
+            // It may be running, and renews its side's leases until it has a result.
+            let LeaseTiming { period, latency } = basis.timing;
+            lease_end =
+                lease_end.max(basis.announced_at + period + latency * SUCCESSION_LATENCY_COUNT);
+        }
+        let final_ramp_duration = basis.times.final_ramp_duration;
+        let last_step = lease_end + final_ramp_duration.saturating_sub(basis.times.step_interval);
+        let mut hold = Hold {
+            power: epoch.measure_held_power(basis, command),
+            command,
+            earliest_end: (renewal + revert_window.earliest).min(*lease_ends.start()),
+            latest_end: (last_write + revert_window.latest).max(last_step),
+        };
+        let mut ended_at =
+            (window.silent_from + revert_window.latest).max(lease_end + final_ramp_duration);
+        let has_only_withdrawn = epoch.explains_by_withdrawals(0);
+        if has_only_withdrawn && let Some(lease) = history.get_newest_lease() {
+            // They hear the lease that omits them, so any instant that it reaches in time is certain.
+            ended_at = lease.times.end;
+            (hold.earliest_end, hold.latest_end) = (ended_at, ended_at);
+        }
+        let (totals, membership_digest) =
+            (evidence.previous).map_or((&basis.totals, basis.membership_digest), |previous| {
+                let result = &previous.gathered.result;
+                (&result.totals, result.membership_digest)
+            });
+        let lost_gateway_count = (basis.gateways.0 & !gathered.result.gateways.0).count_ones();
+        Self {
+            hold,
+            leased_at: None,
+            may_hear_commands: lost_gateway_count > 0 || has_only_withdrawn,
+            previous: Some(PreviousResult {
+                capacity: get_capacity(totals),
+                membership_digest,
+                heard_until: window.heard_until,
+            }),
+            is_major: true,
+            needs_switch: true,
+            ended_at,
+            has_returned: false,
+            switch_at: None,
+        }
+    }
+
+    /// Returns the loss of the gateway majority. The component then stops before the majority can take over.
+    pub fn from_minority(epoch: &FinishedEpoch, basis: &HeldLease, evidence: &Evidence) -> Self {
+        let window = estimate_fault_window(epoch, basis, evidence);
+        let ends = evidence.history.find_lease_ends(window);
+        let end = ends.map_or(epoch.started_at, |ends| *ends.start());
+        let hold = Hold {
+            earliest_end: end,
+            latest_end: end,
+            ..Hold::default()
+        };
+        Self {
+            leased_at: None,
+            is_major: true,
+            needs_switch: true,
+            switch_at: None,
+            ..Self::from_hold(hold, end)
+        }
+    }
+
+    /// Continues a `hold` of an earlier term's lease of `announced_at`, whose switch is announced.
+    pub fn from_hold(hold: Hold, announced_at: Instant) -> Self {
+        Self {
+            hold,
+            leased_at: Some(announced_at),
+            may_hear_commands: true,
+            previous: None,
+            is_major: false,
+            needs_switch: false,
+            ended_at: hold.latest_end,
+            has_returned: false,
+            switch_at: Some(announced_at),
+        }
+    }
+
+    pub fn is_leased_before(&self, epoch: &FinishedEpoch) -> bool {
+        self.leased_at.is_some_and(|time| time <= epoch.started_at)
+    }
+
+    /// Takes the newest total, which may count the sites again.
+    pub fn review_size(&mut self, epoch: &FinishedEpoch) {
+        let totals = &epoch.gathered.result.totals;
+        self.is_major &= (self.previous).map_or(!epoch.has_quorum, |previous| {
+            is_major_loss(previous.capacity, totals)
+        });
+        if (self.previous).is_some_and(|previous| {
+            previous.membership_digest == epoch.gathered.result.membership_digest
+        }) {
+            (self.has_returned, self.hold.power) = (true, Power::ZERO);
+        }
+        let target = if epoch.has_quorum {
+            self.hold.command
+        } else {
+            Power::ZERO
+        };
+        self.needs_switch = self.is_major || totals.is_significant_error(self.hold.power, target);
+    }
+
+    /// Returns the start of the switch that an announcement is to state for this loss. One that starts before
+    /// `urgent_start` cannot be replaced in time. After a major loss the sum is far off by its due time, so each site
+    /// then switches on arrival instead of waiting for the others.
+    pub fn find_switch_time(
+        &self,
+        now: Instant,
+        command: Power,
+        urgent_start: Instant,
+    ) -> Option<Instant> {
+        let earliest = if self.is_major { now } else { urgent_start };
+        let time = self.find_due_time(now, command).max(earliest);
+        // Sites that have returned switch with the others.
+        let may_advance = self.hold.power != Power::ZERO || self.is_outdated(command);
+        let is_replaced = |announced: Instant| {
+            announced > urgent_start || may_advance && time + INSTANT_MARGIN < announced
+        };
+        (self.leased_at.is_some() && self.needs_switch && self.switch_at.is_none_or(is_replaced))
+            .then_some(time)
+    }
+
+    /// Returns from when the previous result gives the wrong sum.
+    fn find_due_time(&self, now: Instant, command: Power) -> Instant {
+        if self.is_outdated(command) {
+            return now;
+        }
+        if !self.may_hear_commands {
+            return self.hold.find_first_change(command);
+        }
+        let Hold {
+            earliest_end,
+            latest_end,
+            power,
+            ..
+        } = self.hold;
+        if command != self.hold.command {
+            return latest_end;
+        }
+        // Either error then leaves the range of the commands, which must not outlast the transient of a fault.
+        if power.0.abs() > command.0.abs()
+            && let Some(previous) = self.previous
+        {
+            return (self
+                .hold
+                .get_end(command)
+                .min(previous.heard_until + MAX_TRANSIENT))
+            .max(earliest_end);
+        }
+        self.hold.get_end(command)
+    }
+
+    /// Whether the previous result presumes that the lost sites have followed `command`, which they cannot hear.
+    pub fn is_outdated(&self, command: Power) -> bool {
+        !self.may_hear_commands && command != self.hold.command
+    }
+}
+
+/// What the initiator knows when a total arrives.
+pub struct Evidence<'a> {
+    pub history: &'a History,
+    /// The previous total of the term.
+    pub previous: Option<&'a FinishedEpoch>,
+    /// The start of the newest epoch in which the sites of `previous` were running.
+    pub confirmed_at: Instant,
+    /// Empty while links lose datagrams in bursts, when silence shows nothing.
+    pub links: &'a [LinkActivity],
+}
+
+fn estimate_fault_window(
+    epoch: &FinishedEpoch,
+    basis: &HeldLease,
+    evidence: &Evidence,
+) -> FaultWindow {
+    let heard_until = evidence.confirmed_at;
+    let mut silent_from = epoch.started_at + epoch.gathered.mean_age * MAX_AGE_FACTOR;
+    if evidence.previous.is_none() && epoch.lacks_initiator_of(basis) {
+        // Its next announcement has not arrived.
+        silent_from = silent_from.min(basis.times.renewal_at - INSTANT_MARGIN);
+    }
+    let window = FaultWindow {
+        heard_until,
+        silent_from: silent_from.max(heard_until),
+    };
+    window.narrow(evidence.links)
+}

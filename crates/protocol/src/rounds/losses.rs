@@ -1,0 +1,184 @@
+//! The losses of an initiator's term, whose totals overlap: one may measure a loss again, or count its sites again.
+
+use super::finished_epoch::FinishedEpoch;
+use super::history::push_bounded;
+use super::loss::{Evidence, Loss};
+use crate::command::HeldLease;
+use nexbridge_dispatch::{HOLD_COUNT, Hold};
+use nexbridge_types::{Instant, Power};
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+#[derive(Default)]
+pub struct Losses {
+    /// Oldest first. One outlives its hold, because epochs that have started before it was leased measure it again.
+    losses: VecDeque<Loss>,
+}
+
+impl Losses {
+    /// Continues the holds of an earlier term's `lease`.
+    pub fn from_lease(lease: &HeldLease) -> Self {
+        let losses =
+            (lease.holds.into_iter().rev()).map(|hold| Loss::from_hold(hold, lease.announced_at));
+        Self {
+            losses: losses.collect(),
+        }
+    }
+
+    /// Takes each total, in the order of the epochs.
+    pub fn handle_total(&mut self, epoch: &FinishedEpoch, evidence: &Evidence) {
+        let Some(basis) = &epoch.basis else { return };
+        let had_quorum =
+            (evidence.previous).map_or(basis.has_quorum, |previous| previous.has_quorum);
+        if had_quorum && !epoch.has_quorum {
+            self.losses = [Loss::from_minority(epoch, basis, evidence)].into();
+            return;
+        }
+        // Those sites' powers concern the component that now holds the command.
+        if basis.has_quorum && !epoch.has_quorum {
+            return;
+        }
+        (self.losses)
+            .retain(|loss| !loss.is_leased_before(epoch) || epoch.started_at < loss.ended_at);
+        self.subtract_returned_power(epoch, basis);
+        if !(evidence.previous).is_some_and(|previous| previous.has_same_sites(epoch)) {
+            self.add_missing_power(epoch, basis, evidence);
+        }
+        for loss in &mut self.losses {
+            loss.review_size(epoch);
+        }
+    }
+
+    fn add_missing_power(&mut self, epoch: &FinishedEpoch, basis: &HeldLease, evidence: &Evidence) {
+        // The basis still counts the sites of these losses, so the total measures their power again.
+        let first_index = (self.losses).partition_point(|loss| loss.is_leased_before(epoch));
+        let mut remeasured = self.losses.range_mut(first_index..).peekable();
+        let (Some(first), Some(previous)) = (remeasured.peek(), evidence.previous) else {
+            if !epoch.keeps_sites(evidence.history.get_newest_lease().unwrap_or(basis)) {
+                push_bounded(&mut self.losses, Loss::from_total(epoch, basis, evidence));
+            }
+            return;
+        };
+        if epoch.keeps_sites(basis) {
+            return remeasured.for_each(|loss| loss.hold.power = Power::ZERO);
+        }
+        let total_power = epoch.measure_held_power(basis, first.hold.command);
+        let excess = remeasured.fold(total_power, |excess, loss| excess - loss.hold.power);
+        let mut new_loss = Loss::from_total(epoch, basis, evidence);
+        new_loss.hold.power = excess;
+        if epoch.count_lost_sites() > previous.count_lost_sites() {
+            return push_bounded(&mut self.losses, new_loss);
+        }
+        let loss = self.losses.back_mut().expect("one is remeasured");
+        loss.hold.power += excess;
+        // As many sites have returned as have been lost.
+        if epoch.get_site_count() == previous.get_site_count() {
+            loss.hold.latest_end = loss.hold.latest_end.max(new_loss.hold.latest_end);
+            loss.ended_at = loss.ended_at.max(new_loss.ended_at);
+        }
+    }
+
+    /// Returns when the sites of the oldest loss that no lease omits were last known to be running.
+    pub fn find_unleased_start(&self) -> Option<Instant> {
+        let loss = self.losses.iter().find(|loss| loss.leased_at.is_none())?;
+        Some(loss.previous?.heard_until)
+    }
+
+    /// Returns when the first sites that no lease omits may stop.
+    pub fn find_unleased_end(&self) -> Option<Instant> {
+        let unleased = self.losses.iter().filter(|loss| loss.leased_at.is_none());
+        unleased.map(|loss| loss.hold.earliest_end).min()
+    }
+
+    /// Whether a major loss is yet to be leased. Until it is urgent, the sites may return and so spare the switch.
+    pub fn awaits_return(&self) -> bool {
+        (self.losses.iter())
+            .any(|loss| loss.leased_at.is_none() && loss.is_major && loss.previous.is_some())
+    }
+
+    /// Records that the announcement of `now` omits the sites of every loss.
+    pub fn mark_leased(&mut self, now: Instant) {
+        for loss in &mut self.losses {
+            loss.leased_at.get_or_insert(now);
+        }
+    }
+
+    /// Returns when the survivors must have a lease that they lack, if that depends on no charge level.
+    /// `announced_command` is the command at the newest announcement.
+    pub fn find_urgent_time(
+        &self,
+        now: Instant,
+        command: Power,
+        announced_command: Power,
+    ) -> Option<Instant> {
+        let times = self.losses.iter().filter_map(|loss| {
+            let is_new = loss.leased_at.is_none();
+            if loss.is_major && loss.is_outdated(command) && now < loss.ended_at {
+                return (is_new || announced_command == loss.hold.command).then_some(now);
+            }
+            is_new.then_some(loss.hold.earliest_end)
+        });
+        times.min()
+    }
+
+    /// Returns the start of the switch that an announcement is to state, if any.
+    pub fn find_switch_time(
+        &self,
+        now: Instant,
+        command: Power,
+        urgent_start: Instant,
+    ) -> Option<Instant> {
+        let times = (self.losses.iter())
+            .filter_map(|loss| loss.find_switch_time(now, command, urgent_start));
+        times.min()
+    }
+
+    /// Takes the announcement of a switch at `start`, for the arguments of [`Self::find_switch_time`].
+    pub fn record_switch(
+        &mut self,
+        now: Instant,
+        command: Power,
+        urgent_start: Instant,
+        start: Instant,
+    ) {
+        for loss in &mut self.losses {
+            if loss.find_switch_time(now, command, urgent_start).is_some() {
+                loss.switch_at = Some(start);
+            }
+        }
+    }
+
+    /// Returns the holds that have not ended `now`. If there are too many, it omits the smallest.
+    pub fn list_holds(&self, now: Instant) -> [Hold; HOLD_COUNT] {
+        let leased = (self.losses.iter().rev()).filter(|loss| loss.leased_at.is_some());
+        let mut holds = Vec::from_iter(
+            leased
+                .map(|loss| loss.hold)
+                .filter(|hold| now < hold.latest_end),
+        );
+        while holds.len() > HOLD_COUNT {
+            let smallest = (0..holds.len()).min_by_key(|index| holds[*index].power.0.abs());
+            holds.remove(smallest.unwrap_or_default());
+        }
+        std::array::from_fn(|index| holds.get(index).copied().unwrap_or_default())
+    }
+
+    /// Whether the sites of a major loss stop between the instants of `period` without having returned.
+    pub fn has_end_in(&self, period: RangeInclusive<Instant>) -> bool {
+        (self.losses.iter()).any(|loss| {
+            let end = loss.leased_at.map(|time| time.max(loss.ended_at));
+            loss.is_major && !loss.has_returned && end.is_some_and(|end| period.contains(&end))
+        })
+    }
+
+    /// Removes from the holds of `basis` the power of the sites that `epoch` counts again.
+    fn subtract_returned_power(&mut self, epoch: &FinishedEpoch, basis: &HeldLease) {
+        for (index, stated) in basis.holds.iter().enumerate() {
+            let is_stated =
+                |loss: &&mut Loss| loss.is_leased_before(epoch) && loss.hold.has_end_of(stated);
+            if let Some(loss) = self.losses.iter_mut().rfind(is_stated) {
+                loss.hold.power = stated.power - epoch.measure_returned_power(basis, index);
+            }
+        }
+    }
+}

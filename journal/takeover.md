@@ -1,0 +1,56 @@
+# Taking over when the lost sites stop
+
+## Problem
+
+With 4,000 sites on 40 machines, reversals every 2 s and a crash every 5 s, release 0.3.0 had a p99 response of 3.4 s over all setpoints.
+After 10% of the sites died, a reversal took the whole fleet to 0 W. Two things caused that:
+
+- A dead site stopped after 1 s and a cut-off one after 2.6 s, and the initiator sees only anonymous sums. It classified each loss as noise,
+  crash, burst, stall or outage, and reserved the lost sites' share until the later instant. That wait was 60% of a recovery.
+- The reservation was a bound for any command. After a reversal it rose to the lost sites' rating, which exceeds the command.
+
+## Invariants
+
+1. **All lost sites hold.** A dead or paused site holds its last write for one revert timeout. All sites write just before each regular
+   announcement, and its lease ends one timeout after that write, so a cut-off site stops at the same instant.
+2. **Each lease sums to the command by itself.** It states the held power and its end, and its sites deliver the rest. So any blend of leases does too.
+3. **Where the end is uncertain, the survivors are short.** A hold has an earliest and a latest end. One window covers inexact timers,
+   slow meshes whose leases outlast the timers, writes between two renewals, and the doubt about which announcement crossed a cut last.
+4. **A running site delivers what the others count on.** If it hears a lease that omits it, it delivers its part of the hold. When it is
+   counted again it reports that part, and the hold shrinks by it. A restarted site writes nothing until its timer has expired.
+5. **A renewal never delivers twice**, since each site keeps its share of one result. So a gateway that hears a majority may renew an
+   old result, or its predecessor's.
+6. **No time of an announcement depends on a charge level.** Whether a loss needs a switch does, so that changes only fixed-length fields.
+
+The held power is one sum at two commands: the initiator adds what the leases assign to all sites, and each counted site subtracts its own.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Sum the lost sites' whole curve, keep the old result, and subtract the curve (an earlier prototype) | Seven more lanes, and one lost site's curve is announced. The new result is the survivors' curve already, so two lanes suffice |
+| Start an epoch at every setpoint, so that the lost sites' last command is known (the same) | A load peak at each setpoint. The initiator's neighbors date the fault instead. Not built |
+| A gateway floods a setpoint only once another one has it, so that no island follows it (the same) | 30 ms on every response. If a gateway is lost with the sites, both sides keep the old result instead, which is exact whether or not the island hears. Not built |
+| Staggered writes, so that the lost power fades | 400 lost sites that balance at ±1 MW fade with a random error of 10 MW, against a tolerance of 1.8 MW. Computed, not built |
+| A timeout of 3 s with the old period of 750 ms | The window then ends up to 3.75 s after a fault, and P1 bounds the power from 3 s. Computed, not built |
+| No wait at all | See [below](#the-rival) |
+
+## What failed on the way
+
+Campaign figures are failing seeds of 71000000 to 71000399, of which 0.3.0 fails 2.
+
+| Version | Failing | Finding |
+|---|---|---|
+| Every total is leased at once, with its hold | 20 | I had expected a false loss to be free, because the sum stays exact. But it ends in a switch, and a small fleet's slew budget presumes ten steps per period |
+| A loss whose sites return cancels its switch | 14 | Under bursts, the omitted sites miss the very leases that omit them |
+| A major loss is leased only when it is due, and totals that lack only withdrawn sites are skipped for a lease's length | 6 | I had meant to drop that rule of 0.3.0. A withdrawal is a fact, not a guess |
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 14 MW of error for 1.2 s at a partition's end | Sites that had returned were in the new result and in the hold. I had hoped that delaying their result would do | Two lanes for returned power |
+| 5 MW for 1.2 s after a merge | Island sites subtracted their own flows from a sum that had never counted them | Only a site that follows the basis has a term |
+| 7 MW for 0.5 s when a kill met the renewal | The renewal was 20 ms after the announcement, so a neighbor could answer before it wrote | The renewal comes first |
+| Errors of 2 MW for 0.1 s after single crashes | Sites switched on arrival | Only a major loss does that |
+| Stalls of 0.3 s omitted sites | I had cut the least link timeout from 350 to 140 ms, to gain 0.2 s | It is back. It is waived only in an epoch that the initiator starts because its own neighbors are silent |
+| A partition of 1,000 sites was 50% short for 0.25 s | Ramps had five steps per period, each of which may be a dead site's last write | One step per period. That cost 6 to 9 s of the balance deadline at 450 and 1,000 sites, so fleets of under 2,500 keep fine steps while they balance |
+| Power opposed a small command on slow links | The presumed hold exceeded the command | While its end is uncertain, it counts up to the command |

@@ -1,0 +1,134 @@
+//! The fleet's power while the survivors take over from lost sites.
+
+use nexbridge_scenario::{
+    Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, Settings, generate_scenario,
+};
+use nexbridge_simulator::{Simulation, SimulationOptions};
+use nexbridge_types::NodeId;
+use std::ops::Range;
+
+/// From this size, a balanced fleet writes once per period.
+const SITE_COUNT: u32 = 450;
+const COMMAND_W: f64 = 40e6;
+/// With `SetpointPattern::Reversal`, the command is negative from then on.
+const REVERSAL_TIME_S: f64 = 10.0;
+/// They cover one period.
+const PHASES_S: [f64; 4] = [0.0, 0.125, 0.25, 0.375];
+
+fn build_scenario(pattern: SetpointPattern) -> Scenario {
+    generate_scenario(&GeneratorOptions {
+        site_count: SITE_COUNT as usize,
+        settings: Settings {
+            duration_s: 14.0,
+            ..Settings::default()
+        },
+        pattern,
+        peak_mw: Some(COMMAND_W / 1e6),
+        initial_soc_percent: Some(50.0..=50.0),
+        ..GeneratorOptions::default()
+    })
+    .unwrap()
+}
+
+fn list_every_fifth_site() -> Vec<NodeId> {
+    (0..SITE_COUNT).step_by(5).map(NodeId).collect()
+}
+
+/// Returns the samples of the summed power in `period_s`, as shares of `COMMAND_W`.
+fn simulate_fault(scenario: &Scenario, fault: Fault, period_s: Range<f64>) -> Vec<f64> {
+    let scenario = Scenario {
+        faults: vec![fault],
+        ..scenario.clone()
+    };
+    let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+    let outcome = simulation.finish();
+    assert_eq!(outcome.violations, [""; 0]);
+    let rows = (outcome.traces.power.iter()).filter(|row| period_s.contains(&row.time_s));
+    rows.map(|row| row.total_power_w / COMMAND_W).collect()
+}
+
+fn build_fault(time_s: f64, action: FaultAction, nodes: Vec<NodeId>) -> Fault {
+    Fault {
+        time_s,
+        action,
+        nodes,
+        duration_s: None,
+        value: None,
+    }
+}
+
+#[track_caller]
+fn assert_shares_within(shares: &[f64], expected: Range<f64>) {
+    let outlier = shares.iter().find(|share| !expected.contains(share));
+    assert_eq!(outlier, None, "expected {expected:?}");
+}
+
+#[test]
+fn takeover_under_a_constant_command_is_never_beyond_it_and_mostly_within_the_tolerance() {
+    let scenario = build_scenario(SetpointPattern::Constant);
+    let half = (0..SITE_COUNT / 2).map(NodeId);
+    let side = Vec::from_iter(half.chain([NodeId::from_gateway_index(0)]));
+    for (action, nodes) in [
+        (FaultAction::Kill, list_every_fifth_site()),
+        (FaultAction::Partition, side),
+    ] {
+        let exact_phases = PHASES_S.into_iter().filter(|phase_s| {
+            let fault = build_fault(9.0 + phase_s, action, nodes.clone());
+            let shares = simulate_fault(&scenario, fault, 9.0..14.0);
+            assert_shares_within(&shares, 0.4..1.03);
+            // A sample lasts 10 ms, and the two sides' steps differ by a few.
+            let outside_count = shares
+                .iter()
+                .filter(|share| (*share - 1.0).abs() > 0.01)
+                .count();
+            assert!(
+                outside_count <= 100,
+                "{outside_count} samples of {action:?}"
+            );
+            outside_count <= 10
+        });
+        assert!(exact_phases.count() >= 2, "{action:?}");
+    }
+}
+
+#[test]
+fn reversal_after_a_loss_costs_only_the_lost_share_until_the_loss_is_summed() {
+    let scenario = build_scenario(SetpointPattern::Reversal);
+    for lead_s in [0.3, 0.7, 1.1] {
+        let fault = build_fault(
+            REVERSAL_TIME_S - lead_s,
+            FaultAction::Kill,
+            list_every_fifth_site(),
+        );
+        let shares = simulate_fault(&scenario, fault, REVERSAL_TIME_S + 0.3..14.0);
+        // A fifth of the sites holds the opposite power.
+        assert_shares_within(&shares, -1.03..-0.5);
+        let outside_count = shares
+            .iter()
+            .filter(|share| (*share + 1.0).abs() > 0.01)
+            .count();
+        assert!(
+            outside_count <= 100,
+            "{outside_count} samples at a lead of {lead_s} s"
+        );
+    }
+}
+
+/// In release 0.3.0, a stall that ended before the takeover took the fleet to 0 W after a reversal.
+#[test]
+fn hosts_that_stall_around_a_reversal_cost_only_their_share() {
+    let scenario = build_scenario(SetpointPattern::Reversal);
+    for phase_s in PHASES_S {
+        let fault = Fault {
+            duration_s: Some(0.95),
+            ..build_fault(
+                REVERSAL_TIME_S - 0.8 + phase_s,
+                FaultAction::Pause,
+                list_every_fifth_site(),
+            )
+        };
+        let shares = simulate_fault(&scenario, fault, REVERSAL_TIME_S + 0.3..14.0);
+        assert_shares_within(&shares, -1.45..-0.5);
+        assert_shares_within(&shares[170..], -1.01..-0.99);
+    }
+}
