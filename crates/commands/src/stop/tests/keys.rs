@@ -1,6 +1,7 @@
 //! Orders while operator keys and gateways change.
 
 use super::*;
+use nexbridge_types::RoundReport;
 use nexbridge_types::stop::KeyHistory;
 
 /// The fleet is stopped with `FIRST`, and a revision that nobody has yet removes `SECOND`.
@@ -101,6 +102,34 @@ fn removed_key_releases_nothing_through_a_gateway_majority_without_most_sites() 
         mesh.exchange_messages(&[0, 1]);
         mesh.heal_partition();
         mesh.assert_stopped(true);
+    }
+}
+
+#[test]
+fn release_outlasts_its_key_only_after_a_round_with_over_half_of_the_sites_under_the_same_revision()
+{
+    for (site_count, is_manifest_current, is_stopped) in [
+        (1, true, true),
+        (3, true, true),
+        (4, true, false),
+        (6, false, true),
+    ] {
+        let mut mesh = Mesh::start(&[FIRST, SECOND]);
+        mesh.revisions[0].site_count = 6;
+        mesh.update_manifests(&ALL);
+        mesh.submit_stop(&ALL, &FIRST, 1);
+        for host in &mut mesh.hosts {
+            host.handle_event(ServiceEvent::Round(RoundReport {
+                is_manifest_current,
+                site_count,
+                ..RoundReport::default()
+            }));
+        }
+        mesh.submit_release(&ALL, &SECOND, 2);
+        mesh.assert_stopped(false);
+        mesh.set_operators(&[FIRST]);
+        mesh.update_manifests(&ALL);
+        mesh.assert_stopped(is_stopped);
     }
 }
 

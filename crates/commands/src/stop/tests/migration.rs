@@ -114,6 +114,27 @@ fn orders_of_release_0_2_0_outlast_their_key_and_one_gateway_releases_nothing() 
     }
 }
 
+/// A known issue: the release looks like one of a key that version 0.2.0 has removed.
+#[test]
+#[should_panic(expected = "the release has ended the stop")]
+fn gateway_majority_with_an_unlisted_key_releases_no_stop_of_an_earlier_version() {
+    let unlisted_secret = SecretKey::from_bytes([12; 32]);
+    let mut mesh = Mesh::start(&[FIRST]);
+    for index in [0, 1] {
+        let release = sign_dated_release(&unlisted_secret, 2);
+        mesh.restart_host(index, 1, encode_order(&release));
+    }
+    for index in [2, SITE] {
+        mesh.restart_host(index, 1, encode_order(&sign_stop(&FIRST, 1)));
+    }
+    assert!(mesh.hosts[SITE].is_stopped);
+    mesh.heal_partition();
+    assert!(
+        mesh.hosts[SITE].is_stopped,
+        "the release has ended the stop"
+    );
+}
+
 #[test]
 fn dated_release_ends_no_stop_that_is_accepted_after_the_upgrade() {
     let mut mesh = Mesh::start(&[FIRST]);
