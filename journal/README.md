@@ -114,5 +114,6 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [The mesh against a central dispatcher and textbook push-sum](peer-comparison.md)
 - [The causes of the fault campaigns' failures](fault-campaign-classes.md)
 - [Reviews of changed checkers and fault tests](checker-reviews.md)
+- [Review of the causal stops](causal-stops-review.md)
 - [Independent check of the promises](independent-check.md)
 - [Four commits weakened tests](weakened-tests-restored.md)
