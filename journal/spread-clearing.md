@@ -36,6 +36,13 @@ and the second includes the changes of [the store](gateway-store.md) and [the bu
 The gateways were 9 to 20% busy. During the clearing, the sites' hosts used 4 points more of their cores for programs, and 5 for the kernel.
 The cost is that a small fleet saves after 13 to 16 s instead of 8 s.
 
+## Tried: filing times skewed to the start
+
+A decision needs the receipts of all neighbors, so with uniform filing times most decisions fall into the window's last second.
+The time `(u + u^(neighbors + 1)) / 2` for a uniform `u` makes receipts and decisions together uniform. A queueing model gives 0.5 s for
+40,000 sites and 1.1 s for 100,000. `lab/load` ran on a busy host, whose noise hid that: at 20,000 sites the slowest save took 15.2 to 19.2 s
+in seven intervals with the skew, and 15.6 to 19.7 s in five without. At 40,000 the one run with it was worse, 22.3 s against 18.1 s. It is not used.
+
 ## Not built
 
 Credits from hop to hop. A site still repeats its request until it is answered: 2.5 requests per receipt at 40,000 sites,

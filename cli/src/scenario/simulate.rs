@@ -30,6 +30,9 @@ pub struct Arguments {
     /// With --random-faults: aim the faults at clearings and disks, change the prices, and check P3 and P4
     #[arg(long, requires = "random_faults")]
     settlement: bool,
+    /// With --settlement, use intervals of 45 and 60 s instead of 10 and 20 s, so that clearings take longer
+    #[arg(long, requires = "settlement")]
+    long_intervals: bool,
     /// With --random-faults, draw fleets of 2,500 to 4,000 sites
     #[arg(long, requires = "random_faults", conflicts_with = "settlement")]
     large_fleets: bool,
@@ -67,7 +70,9 @@ pub(super) fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>> {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     configure_threads(arguments.threads.map(usize::from))?;
-    let campaign = if arguments.settlement {
+    let campaign = if arguments.long_intervals {
+        Campaign::LongSettlement
+    } else if arguments.settlement {
         Campaign::Settlement
     } else if arguments.inexact_timers {
         Campaign::Timers

@@ -179,6 +179,15 @@ fn quick_seeds_keep_every_guarantee() {
     assert_eq!(summary.unwrap().failed_seed_count, 0);
 }
 
+#[test]
+fn quick_seeds_with_long_intervals_keep_every_guarantee() {
+    let summary = run_campaign(Campaign::LongSettlement, 0..=9, |seed, failures| {
+        println!("seed {seed}: {failures:#?}");
+        Ok(())
+    });
+    assert_eq!(summary.unwrap().failed_seed_count, 0);
+}
+
 /// Yields the reports of several seeds, because a change of the protocol redraws every run.
 fn simulate_seeds(scenario: &Scenario) -> impl Iterator<Item = Report> {
     (0..40).map(|seed| {

@@ -35,6 +35,8 @@ pub enum Campaign {
     /// Faults during clearings, lost disks and changing prices, judged on P3 and P4. Dispatch has no
     /// calm to meet its deadlines in.
     Settlement,
+    /// The same with intervals of 45 and 60 s, whose clearings are spread over a longer time.
+    LongSettlement,
     /// Stops, releases, setpoints and changes of the keys from many clients, with wrong clocks. It is judged by
     /// [`check_history`], and no scenario describes it whole.
     Commands,
@@ -55,7 +57,10 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
             scenario.faults = faults::generate_faults(&scenario, rng);
             scenario
         }
-        Campaign::Settlement => settlement::generate_scenario(rng)?,
+        Campaign::Settlement => settlement::generate_scenario(&settlement::SHORT_INTERVALS, rng)?,
+        Campaign::LongSettlement => {
+            settlement::generate_scenario(&settlement::LONG_INTERVALS, rng)?
+        }
         Campaign::Commands => return Ok(generate_plan(seed)?.scenario),
     };
     let simulation = Simulation::new(
@@ -173,7 +178,10 @@ fn run_seed(
     let outcome = Simulation::new(&scenario, options)?.finish();
     let report = check_promises(&scenario, &outcome.traces);
     let rules = (report.promises.iter())
-        .filter(|promise| campaign != Campaign::Settlement || ["P3", "P4"].contains(&promise.id))
+        .filter(|promise| {
+            !matches!(campaign, Campaign::Settlement | Campaign::LongSettlement)
+                || ["P3", "P4"].contains(&promise.id)
+        })
         .flat_map(|promise| &promise.rules);
     let broken_rules = rules.filter(|rule| rule.verdict == Verdict::Fail);
     let has_failed =

@@ -9,20 +9,39 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use std::num::NonZeroU32;
 
-/// Faults start and end before this time, unless they last forever.
-const FAULT_END_S: f64 = 80.0;
-/// Leaves 30 s to recover, and then one more clearing with its 30 s.
-const DURATION_S: f64 = 135.0;
-/// From an interval's end until its records are saved, without faults.
-const CLEARING_DURATION_S: f64 = 6.0;
+pub struct Timing {
+    /// The settlement interval is one of these.
+    intervals_s: [u32; 3],
+    /// Faults start and end before this time, unless they last forever.
+    fault_end_s: f64,
+    /// Leaves 30 s to recover, and then one more clearing with its 30 s.
+    duration_s: f64,
+    /// From an interval's end until its records are saved, without faults.
+    clearing_duration_s: f64,
+}
 
-pub fn generate_scenario(rng: &mut impl Rng) -> Result<Scenario> {
-    let interval_s = choose_item(&[10, 10, 20], rng);
-    let mut scenario = generate_fleet(rng, SMALL_SITE_COUNTS, DURATION_S, interval_s)?;
+pub const SHORT_INTERVALS: Timing = Timing {
+    intervals_s: [10, 10, 20],
+    fault_end_s: 80.0,
+    duration_s: 135.0,
+    clearing_duration_s: 6.0,
+};
+
+/// From 60 s, a clearing has the same `ClearingTimes` as with the default interval.
+pub const LONG_INTERVALS: Timing = Timing {
+    intervals_s: [60, 60, 45],
+    fault_end_s: 140.0,
+    duration_s: 215.0,
+    clearing_duration_s: 16.0,
+};
+
+pub fn generate_scenario(timing: &Timing, rng: &mut impl Rng) -> Result<Scenario> {
+    let interval_s = choose_item(&timing.intervals_s, rng);
+    let mut scenario = generate_fleet(rng, SMALL_SITE_COUNTS, timing.duration_s, interval_s)?;
     let settings = &mut scenario.settings;
     settings.period_interval_count = NonZeroU32::new(choose_item(&[0, 1, 2, 3], rng));
     settings.round_trip_ms = choose_item(&[settings.round_trip_ms, 40.0, 200.0], rng);
-    let price_times_s = (0..DURATION_S as u32).step_by(interval_s as usize);
+    let price_times_s = (0..timing.duration_s as u32).step_by(interval_s as usize);
     let prices = price_times_s.map(|time_s| PriceRow {
         time_s: time_s.into(),
         price_micros_per_kwh: rng.random_range(-200_000..900_000) * choose_item(&[0, 1, 1, 1], rng),
@@ -30,7 +49,7 @@ pub fn generate_scenario(rng: &mut impl Rng) -> Result<Scenario> {
     scenario.prices = prices.collect();
     let unreliable_gateway = draw_unreliable_gateway(&scenario, rng);
     for _ in 0..rng.random_range(3..=12) {
-        let fault = draw_fault(&scenario, unreliable_gateway, rng);
+        let fault = draw_fault(&scenario, timing, unreliable_gateway, rng);
         // A lost disk during a partition loses every copy of the newest records on one side.
         if fault.action == FaultAction::Partition && rng.random_bool(0.5) {
             scenario.faults.push(Fault {
@@ -54,19 +73,23 @@ pub fn generate_scenario(rng: &mut impl Rng) -> Result<Scenario> {
 
 fn draw_fault(
     scenario: &Scenario,
+    timing: &Timing,
     unreliable_gateway: Option<NodeId>,
     rng: &mut impl Rng,
 ) -> Fault {
     use FaultAction::*;
     let interval_s = f64::from(scenario.settings.settlement_interval_s);
-    let mut time_s = rng.random_range(1.0..FAULT_END_S - 10.0);
+    let mut time_s = rng.random_range(1.0..timing.fault_end_s - 10.0);
     if rng.random_bool(0.7) {
-        time_s =
-            (time_s / interval_s).floor() * interval_s + rng.random_range(0.0..CLEARING_DURATION_S);
+        time_s = (time_s / interval_s).floor() * interval_s
+            + rng.random_range(0.0..timing.clearing_duration_s);
     }
     let max_duration_s = choose_item(&[1.0, 5.0, 40.0], rng);
     let duration_s = rng.random_range(0.05..max_duration_s);
-    let mut duration_s = Some(round_to_ms(f64::min(duration_s, FAULT_END_S - time_s)));
+    let mut duration_s = Some(round_to_ms(f64::min(
+        duration_s,
+        timing.fault_end_s - time_s,
+    )));
     let gateways = (0..scenario.settings.gateway_count).map(NodeId::from_gateway_index);
     let gateway_count = rng.random_range(1..=gateways.len());
     let gateways = gateways.choose_multiple(rng, gateway_count);
