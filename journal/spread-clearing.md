@@ -34,7 +34,11 @@ and the second includes the changes of [the store](gateway-store.md) and [the bu
 | `d74ff29` | 16.0 | 19.0 | Passes |
 
 The gateways were 9 to 20% busy. During the clearing, the sites' hosts used 4 points more of their cores for programs, and 5 for the kernel.
-The cost is that a small fleet saves after 13 to 16 s instead of 8 s.
+The cost is that a small fleet saves after 13 to 16 s instead of 8 s. A disk that is lost before its site has filed turns the site's link
+records into records with the pool, and that exposure grows from 6 to 14 s per interval.
+
+The fault campaign's intervals of 10 and 20 s never reach these times, so it gained `--long-intervals`. One of 450 fresh seeds failed, 7720258:
+two disks were lost 11.7 s after an interval's end, and `neighbor_counterparties` still took a clearing to be over after 10 s. The checker now follows the filing window.
 
 ## Tried: filing times skewed to the start
 

@@ -188,6 +188,17 @@ fn quick_seeds_with_long_intervals_keep_every_guarantee() {
     assert_eq!(summary.unwrap().failed_seed_count, 0);
 }
 
+/// Two disks are lost 11.7 s after an interval's end.
+#[test]
+fn disk_loss_late_in_the_filing_window_keeps_every_guarantee() {
+    let seed = 7_720_258;
+    let summary = run_campaign(Campaign::LongSettlement, seed..=seed, |_, failures| {
+        assert!(failures.is_empty(), "{failures:?}");
+        Ok(())
+    });
+    assert_eq!(summary.unwrap().seed_count, 1);
+}
+
 /// Yields the reports of several seeds, because a change of the protocol redraws every run.
 fn simulate_seeds(scenario: &Scenario) -> impl Iterator<Item = Report> {
     (0..40).map(|seed| {

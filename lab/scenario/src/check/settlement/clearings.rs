@@ -5,12 +5,16 @@ use crate::check::swing::has_slow_links;
 use crate::check::{ClearingFigures, DISPATCH_DEADLINE_S, Figures, Rule, Run};
 use crate::traces::{Counterparty, RecordState};
 use nexbridge_fleet::topology::TopologyReport;
+use nexbridge_settlement::ClearingTimes;
+use nexbridge_types::FleetParameters;
 use rustc_hash::FxHashSet;
 
 const MIN_MATCHED_PERCENT: f64 = 99.0;
 const MAX_POOL_RECORD_WH: f64 = 5_000.0;
 /// A clearing takes a few seconds, so a site stays out of some if intervals are shorter.
 const MIN_INTERVAL_S: f64 = 10.0;
+/// The time for the header to reach the sites, and for the last receipt to reach the log.
+const CLEARING_TRANSIT_S: f64 = 3.0;
 const REFERENCE_LOSS_PERCENT: f64 = 2.0;
 const REFERENCE_ROUND_TRIP_MS: f64 = 50.0;
 
@@ -25,14 +29,24 @@ fn has_reference_mesh(run: &Run) -> bool {
         && f64::from(report.diameter.hop_count) <= 1.0 + (scenario.sites.len() as f64).ln()
 }
 
+/// Returns the time after an interval's end in which a fault counts as one during its clearing.
+fn compute_clearing_duration_s(run: &Run) -> f64 {
+    let times = ClearingTimes::new(&FleetParameters {
+        settlement_interval_s: run.scenario.settings.settlement_interval_s,
+        ..FleetParameters::default()
+    });
+    DISPATCH_DEADLINE_S.max(times.get_filing_window().end.as_secs_f64() + CLEARING_TRANSIT_S)
+}
+
 pub(super) fn check_counterparties(run: &Run, figures: &mut Figures) -> Rule {
     let mut rule = Rule::new("neighbor_counterparties", "no clearing was free of faults");
+    let clearing_duration_s = compute_clearing_duration_s(run);
     // A fault delays a site's receipt, so the next clearing may also see its effects.
     let is_undisturbed = |interval: &u32| {
         let end_s = run.get_interval_end_s(*interval);
         let start_s = end_s - run.get_interval_length_s() - SAVE_DEADLINE_S;
-        !run.has_active_fault(start_s, end_s + DISPATCH_DEADLINE_S)
-            && end_s + DISPATCH_DEADLINE_S <= run.duration_s
+        !run.has_active_fault(start_s, end_s + clearing_duration_s)
+            && end_s + clearing_duration_s <= run.duration_s
     };
     let intervals: FxHashSet<u32> = run.iterate_intervals().filter(is_undisturbed).collect();
     let (mut link_amounts_wh, mut max_pool_wh) = (Vec::new(), 0.0_f64);
