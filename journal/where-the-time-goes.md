@@ -82,7 +82,7 @@ dispatch, and does a settlement still disturb the setpoints? The rig runs neithe
 
 One run of `d74ff293`, whose dispatch is still that of 0.3.0, on the same network. Each gateway has a machine of 8 cores, 40 ms and 2% of loss from the
 others, with socket buffers of 4 MiB. The earlier run had another seed and other machines, and its gateways shared one machine, so the columns do not isolate the transport's gain.
-[The load rig](receipt-transport.md) does.
+[The load rig](gateway-store.md) does.
 
 ```sh
 nexbridge scenario generate large --sites 40000 --seed 36104 --duration 130 --pattern reversal --spacing 3.03 --settlement-interval 70 --crash-period 60

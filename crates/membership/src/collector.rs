@@ -14,8 +14,6 @@ const MAX_DELAY: Duration = Duration::from_secs(10);
 /// By itself, a change of the capacity in service or of the unmetered ratings counts only at a multiple of this fleet time. The time
 /// at which a faulty battery is found depends on its charge level, and a wiretap sees a census start.
 pub(super) const SERVICE_SAMPLE_PERIOD_MS: u64 = 10_000;
-/// Sites have this long after the end of an interval to save it before a census counts them.
-const SETTLEMENT_DELAY_MS: u64 = 10_000;
 /// The forwarding period grows with the fleet, so that a census adds about the same datagram rate at any size.
 /// See `journal/background-load.md`.
 const FORWARDING_PERIOD_PER_SITE: Duration = Duration::from_micros(125);
@@ -42,6 +40,7 @@ type Totals = (u32, Energy, Energy, Power);
 pub(super) struct Collector {
     pub gateway_index: u8,
     parameters: FleetParameters,
+    settlement_delay: Duration,
     handler: CensusHandler,
     totals: Totals,
     totals_changed_at: Instant,
@@ -66,10 +65,16 @@ pub(super) struct Collector {
 }
 
 impl Collector {
-    pub fn new(gateway_index: u8, parameters: FleetParameters, handler: CensusHandler) -> Self {
+    pub fn new(
+        gateway_index: u8,
+        parameters: FleetParameters,
+        settlement_delay: Duration,
+        handler: CensusHandler,
+    ) -> Self {
         Self {
             gateway_index,
             parameters,
+            settlement_delay,
             handler,
             totals: (u32::MAX, Energy::ZERO, Energy::ZERO, Power::ZERO),
             totals_changed_at: Instant(0),
@@ -226,13 +231,13 @@ impl Collector {
         self.outdated_since.get_or_insert((now, self.fleet_time));
     }
 
-    /// The newest interval that ended at least `SETTLEMENT_DELAY_MS` ago.
+    /// The newest interval that ended at least `settlement_delay` ago.
     fn get_due_interval(&self) -> Option<u64> {
         let elapsed_ms = (self
             .fleet_time
             .0
             .checked_sub(self.parameters.settlement_origin.0))?
-        .checked_sub(SETTLEMENT_DELAY_MS)?;
+        .checked_sub(self.settlement_delay.as_millis() as u64)?;
         let interval_ms = u64::from(self.parameters.settlement_interval_s) * 1000;
         elapsed_ms.checked_div(interval_ms)?.checked_sub(1)
     }

@@ -118,13 +118,20 @@ impl MembershipService {
     }
 
     /// Creates a gateway's service, which also takes censuses and passes their results to `handler`.
+    /// Sites have `settlement_delay` after the end of an interval to save it before a census counts them.
     pub fn with_collector(
         gateway_index: u8,
         parameters: FleetParameters,
+        settlement_delay: Duration,
         handler: CensusHandler,
     ) -> Self {
         Self {
-            collector: Some(Box::new(Collector::new(gateway_index, parameters, handler))),
+            collector: Some(Box::new(Collector::new(
+                gateway_index,
+                parameters,
+                settlement_delay,
+                handler,
+            ))),
             ..Self::new(NodeId::from_gateway_index(gateway_index))
         }
     }

@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 const GATEWAY_COUNT: u8 = 3;
+const SETTLEMENT_DELAY: Duration = Duration::from_secs(10);
 const STEP: Duration = Duration::from_millis(10);
 /// IP and UDP headers, and an allowance for the link's header and tag, in a message and its acknowledgement.
 const DATAGRAM_OVERHEAD: usize = 2 * (28 + 40);
@@ -98,7 +99,7 @@ impl Mesh {
         };
         let results = self.results[usize::from(index)].clone();
         let handler = Box::new(move |result| results.lock().unwrap().push(result));
-        MembershipService::with_collector(index, self.parameters.clone(), handler)
+        MembershipService::with_collector(index, self.parameters.clone(), SETTLEMENT_DELAY, handler)
     }
 
     fn deliver_event(&mut self, id: NodeId, event: ServiceEvent) {

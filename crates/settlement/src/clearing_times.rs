@@ -17,6 +17,7 @@ const SHORTEST_TIMES: ClearingTimes = ClearingTimes {
     max_last_exchange_delay: Duration::from_millis(640),
     filing_duration: Duration::from_millis(1_280),
     match_timeout: Duration::from_secs(15),
+    census_delay: Duration::from_secs(10),
 };
 /// The last receipt is filed 14 s after the header, which leaves the gateways 5 s for a save within 20 s.
 /// A site that waits for the deadline still saves within 30 s.
@@ -25,6 +26,7 @@ const LONGEST_TIMES: ClearingTimes = ClearingTimes {
     max_last_exchange_delay: Duration::from_millis(1_500),
     filing_duration: Duration::from_millis(6_260),
     match_timeout: Duration::from_secs(20),
+    census_delay: Duration::from_secs(22),
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +37,8 @@ pub struct ClearingTimes {
     filing_duration: Duration,
     /// From a header to its deadline in the log.
     pub match_timeout: Duration,
+    /// From an interval's end until the status counts the sites that have saved it. Without faults, all have by then.
+    pub census_delay: Duration,
 }
 
 impl ClearingTimes {
@@ -50,6 +54,7 @@ impl ClearingTimes {
             max_last_exchange_delay: interpolate(|times| times.max_last_exchange_delay),
             filing_duration: interpolate(|times| times.filing_duration),
             match_timeout: interpolate(|times| times.match_timeout),
+            census_delay: interpolate(|times| times.census_delay),
         }
     }
 

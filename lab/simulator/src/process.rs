@@ -12,6 +12,7 @@ use nexbridge_gateway::view::FleetView;
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{EventLoop, Machine};
 use nexbridge_protocol::Node;
+use nexbridge_settlement::ClearingTimes;
 use nexbridge_settlement::gateway::{LinkedPool, PeerLinks, Pool};
 use nexbridge_types::{Instant, NodeManifest, SecretKey};
 use rand::{Rng, SeedableRng};
@@ -101,7 +102,12 @@ impl Process {
                 let settlement = LinkedPool::new(pool, peer_links);
                 (
                     Role::Gateway(Box::new(gateway), Box::new(settlement)),
-                    MembershipService::with_collector(index, manifest.parameters.clone(), handler),
+                    MembershipService::with_collector(
+                        index,
+                        manifest.parameters.clone(),
+                        ClearingTimes::new(&manifest.parameters).census_delay,
+                        handler,
+                    ),
                 )
             }
             None => {

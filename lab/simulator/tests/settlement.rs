@@ -5,9 +5,10 @@ use nexbridge_scenario::{
     Fault, FaultAction, GeneratorOptions, Report, Scenario, SetpointRow, Settings, Verdict,
     check_promises, generate_scenario,
 };
+use nexbridge_settlement::ClearingTimes;
 use nexbridge_simulator::campaign::{Campaign, run_campaign};
 use nexbridge_simulator::{Simulation, SimulationOptions};
-use nexbridge_types::{NodeId, Power};
+use nexbridge_types::{FleetParameters, NodeId, Power};
 use std::ops::Range;
 
 fn build_scenario(site_count: usize, duration_s: f64) -> Scenario {
@@ -168,6 +169,29 @@ fn long_interval_is_saved_within_20_s_and_within_30_s_despite_crashes() {
         });
     }
     simulate_ledgers(&scenario);
+}
+
+#[test]
+fn sites_without_faults_save_before_the_census_counts_them() {
+    for settlement_interval_s in [20, 30, 45, 60] {
+        let interval_s = f64::from(settlement_interval_s);
+        let mut scenario = build_scenario(30, interval_s + 35.0);
+        scenario.settings.settlement_interval_s = settlement_interval_s;
+        let saves = simulate_ledgers(&scenario).saves;
+        let last_save_s = (saves.iter())
+            .filter(|save| save.record.interval == 0)
+            .filter_map(|save| save.time_s)
+            .reduce(f64::max)
+            .unwrap();
+        let times = ClearingTimes::new(&FleetParameters {
+            settlement_interval_s,
+            ..FleetParameters::default()
+        });
+        assert!(
+            last_save_s < interval_s + times.census_delay.as_secs_f64(),
+            "saved at {last_save_s} s with intervals of {interval_s} s"
+        );
+    }
 }
 
 #[test]

@@ -31,6 +31,7 @@ use nexbridge_membership::MembershipService;
 use nexbridge_node::{
     Runtime, RuntimeOptions, StateFile, build_background_executor, read_clock, read_wall_clock,
 };
+use nexbridge_settlement::ClearingTimes;
 use nexbridge_types::{Manifest, NodeId, SecretKey};
 use state::{GatewayState, RoundObserver, StorageRequest};
 use std::net::SocketAddr;
@@ -147,9 +148,11 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     runtime.add_service(Box::new(ManifestService::new(manifests, move || {
         handle.wake()
     })));
+    let census_delay = ClearingTimes::new(&parameters).census_delay;
     runtime.add_service(Box::new(MembershipService::with_collector(
         gateway_index,
         parameters,
+        census_delay,
         handle_census,
     )));
 

@@ -6,6 +6,7 @@ use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_membership::MembershipService;
 use nexbridge_protocol::{ClockReading, MAX_DATAGRAM_LENGTH, Node};
+use nexbridge_settlement::ClearingTimes;
 use nexbridge_settlement::gateway::{MemoryStore, Pool};
 use nexbridge_simulator::{Ledger, LedgerService};
 use nexbridge_types::manifest::Finish;
@@ -149,7 +150,9 @@ impl<A: Adversary> Testbed<A> {
             services.push(Box::new(MembershipService::new(manifest.member.id)));
         } else {
             let parameters = manifest.parameters.clone();
-            let membership = MembershipService::with_collector(0, parameters, Box::new(drop));
+            let delay = ClearingTimes::new(&parameters).census_delay;
+            let membership =
+                MembershipService::with_collector(0, parameters, delay, Box::new(drop));
             services.push(Box::new(membership));
             let (id, store) = (manifest.member.id, MemoryStore::default());
             let pool = Pool::new(
