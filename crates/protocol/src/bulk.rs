@@ -322,7 +322,7 @@ impl BulkLink {
     }
 
     /// Starts a new session at both ends.
-    fn replace_link(&mut self, now: Instant, rng: &mut impl Rng) {
+    pub fn replace_link(&mut self, now: Instant, rng: &mut impl Rng) {
         self.link = build_link(now, &self.identity, &self.link.peer, rng);
         self.start_session();
         self.update_link_state(now);

@@ -148,6 +148,17 @@ fn session_outlasts_an_outage_but_not_a_restart() {
 }
 
 #[test]
+fn replaced_link_reports_a_new_session_at_both_ends() {
+    let mut pair = Pair::connect();
+    pair.links[1].replace_link(pair.now, &mut pair.rng);
+    pair.run_for(2_000);
+    pair.send_reliable_message(&[1]);
+    pair.run_for(1_000);
+    assert_eq!(pair.take_events(0), ["down", "up, new session"]);
+    assert_eq!(pair.take_events(1), ["down", "up, new session", "1 x 1"]);
+}
+
+#[test]
 fn changed_reflected_and_earlier_sessions_datagrams_deliver_nothing() {
     let mut pair = Pair::connect();
     pair.loss_rate = 1.0;

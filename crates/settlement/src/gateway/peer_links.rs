@@ -141,6 +141,14 @@ impl PeerLinks {
         None
     }
 
+    /// Starts a new session with every gateway. A pool that replaces a failed one needs that, because the peers
+    /// would otherwise wait for ever for the answers to the reliable messages that its predecessor has discarded.
+    pub fn restart_sessions(&mut self, now: Instant) {
+        for link in self.links.values_mut() {
+            link.replace_link(now, &mut self.entropy);
+        }
+    }
+
     /// Takes [`super::Pool::awaits_gateways`].
     pub fn set_awaits_gateways(&mut self, awaits_gateways: bool) {
         self.tunnels.awaits_gateways = awaits_gateways;

@@ -18,6 +18,8 @@ const MAX_READ_COUNT: usize = 256;
 
 pub(super) enum LinkInput {
     MeshEvent(Box<ServiceEvent>),
+    /// See [`PeerLinks::restart_sessions`].
+    PoolRestarted,
     /// What one step of the pool sends to gateways.
     Step {
         outputs: Vec<ServiceOutput>,
@@ -89,6 +91,7 @@ impl LinkThread {
         for input in self.inputs.receiver.try_iter() {
             match input {
                 LinkInput::MeshEvent(event) => self.peer_links.handle_mesh_event(now, &event),
+                LinkInput::PoolRestarted => self.peer_links.restart_sessions(now),
                 LinkInput::Step {
                     outputs,
                     awaits_gateways,

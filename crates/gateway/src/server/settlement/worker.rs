@@ -129,7 +129,9 @@ impl Worker {
     pub fn run(mut self) {
         let (mut replacement_time, mut replacement_count) = (read_clock(), 0);
         let mut previous_message = String::new();
-        while let Err(error) = self.run_pool() {
+        let mut is_restart = false;
+        while let Err(error) = self.run_pool(is_restart) {
+            is_restart = true;
             let message = format!(
                 "settlement has stopped in {}: {error}",
                 self.directory.display()
@@ -203,7 +205,7 @@ impl Worker {
             .expect("a gateway has the full manifest")
     }
 
-    fn run_pool(&mut self) -> io::Result<()> {
+    fn run_pool(&mut self, is_restart: bool) -> io::Result<()> {
         let mut manifest = self.get_manifest();
         if is_version_1(&manifest.parameters) {
             return Err(io::Error::other(
@@ -225,6 +227,9 @@ impl Worker {
             store,
         )?;
         pool.set_workers(start_workers()?);
+        if is_restart {
+            self.links.send_input(LinkInput::PoolRestarted);
+        }
         for &peer in &self.up_peers {
             pool.process_event(
                 read_clock(),
