@@ -10,7 +10,7 @@ No person has reviewed them. No run lost or changed a saved record.
 | From 12 to 45 s after each interval's end, the status of a healthy fleet counted 1 to 4 of 16 sites as saved | The census counted after 10 s, and sites now save after 9 to 15 s | No |
 | A follower whose disk had been full stayed `recovering`. Without the other follower nothing was saved, while the leader reported `running` | Its pool restarted within the link's session, and only an unreliable probe reset the leader's flow control. It stopped probing once the other follower had answered | Yes |
 | `neighbor_counterparties` failed in 4 of 58 scenarios with intervals of 60 s | The rule ignored faults later than 10 s after an interval's end, and sites now file until 14 s | No |
-| No random campaign ran the clearing times of the default interval | The campaigns' intervals had 30 s | No |
+| No random campaign ran the clearing times of the default interval | The campaigns' intervals had at most 30 s | No |
 
 The first and the third are constants outside the settlement crate that assumed the old times. Tests with intervals of up to 30 s cannot show them.
 The author fixed all four. With the fixes, the reproductions of the first three pass. The second has a test of the link only,
@@ -47,6 +47,9 @@ whose code was only read.
 | `diffuse_recovers_in_time_from_two_faults_within_four_seconds` | Less strict by one phase, which is an expected failure now. Accepted: 0.3.0 fails it in 13 of 18 seeds, and this build in 14 |
 | `setpoints_that_supersede_a_long_ramp...`, seed 710063 | Less strict by one scenario, which is an expected failure now. Its failure rate in 0.3.0 was not measured again |
 | The same test's tolerance | Wider for small commands. Accepted: it is that of P1 |
+| The rule `neighbor_counterparties` | Less strict for long intervals: a fault up to 17 s after the end disturbs a clearing, instead of 10 s. Accepted: sites file until 14 s |
+| `test_rolling_upgrade.py`, new | Read, not run. It checks the batteries' power and that no interval is missing, but no save time |
+| `test_upgrade_from_0_3_0.py`, new | Passes. It is skipped without `NEXBRIDGE_0_3_0_BINARY`, which CI does not set, so CI checks only the stored fleet |
 | Flipped bits in `pool.sqlite` | As strict: an error at the start is a detection too |
 | Tunnels, streams and the load test | As strict. Most other tests of the pool pass the gateways' messages without a bulk link |
 | The API names no charge level | As strict: only keys that end in `protocol_level` are exempt |
