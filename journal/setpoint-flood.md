@@ -39,6 +39,7 @@ The price is one more link at 3.6% of the sites instead of 1.2%. Fleets below 1,
 Each gateway took the sites farthest from its own. On the links of a transmission grid (PEGASE 2869, from PGLib-OPF) those are leaves,
 and the three gateways covered the same ones. Now a greedy search minimizes the sum over all sites of 2 to the power of their hops from any
 entry site, and each choice goes to the gateway that is farthest from it. One site in 50 is an entry site of each gateway, instead of one in 80.
+That raised the grid's count from 35 to 48, and its gain was not timed apart.
 
 Simulated, 21 reversals with a settlement, seed 71:
 
@@ -52,6 +53,35 @@ Up to 16 entry sites per gateway serve redundancy, so fleets below 850 sites kee
 My first search took the 4,096 best connected sites as candidates. It needed 55 s for 100,000 sites in a test build, and on a ring, where all
 degrees are equal, its candidates were all on one side: the last site was 46 hops away instead of 4. The best site of each range of ids, and fewer
 ranges in a larger mesh, take 0.03 s for 4,000 sites and 3.7 s for 100,000 in that build.
+
+## A layered mesh, and a second copy
+
+`759e89c1` has both. The layered mesh gives each of 144 roots 8 children, and each of those 7; the last layer has about three parents per site, and
+random links up to degree 5. It has as many links as a random mesh, and all but 10 of 4,000 sites are within 2 hops of an entry site.
+
+Simulated at 4,000 sites, before the takeover at the end of held power. Calm cells are one run of 16 to 21 reversals. The fault runs are seeds 71 to 74 of
+`--duration 50 --faults kill,gateway-kill,partition --fault-period 13 --fault-duration 6 --fault-timing random --crash-period 5`, with a reversal every 2.03 s.
+
+| p99 (s) | Calm | Bursts of 1 s | Mobile links | Faults, by seed | Mean time within tolerance under faults |
+|---|---|---|---|---|---|
+| The earlier entry sites | | | | 6.26, 4.23, 4.32, 4.29 | 81.2% |
+| **Joint entry sites** | 0.16 | 0.16 | 0.56 | 5.57, 3.65, 3.73, 4.30 | 81.0% |
+| With a second copy | | 0.16 | 0.52 | 5.56, 3.65, 4.32, 4.32 | 81.6% |
+| With the layered mesh | 0.15 | 0.16 | 0.55 | 5.89, 3.63, 3.64, 3.44 | 81.2% |
+| With both | | | 0.47 | | |
+
+The differences under faults are within those between seeds. On the grid, seed 71 gave 7.79 s with the earlier entry sites, and 4.60 s with joint ones.
+A clearing on the layered mesh saved within 7.0 s, with at most 0.02 kWh for the pool.
+
+I first compared against a binary of an earlier commit, which was within tolerance for 2 points longer in all four seeds, and suspected the entry sites.
+The first row, built from the same commit as the others, shows that they are not the cause.
+
+**Neither was adopted, so a random mesh misses the aims of 0.15 s, and of 0.55 s on mobile links, by 0.01 s each.** One site in 20 is still 3 hops from an entry site.
+
+- The layered mesh gains only where the search for entry sites finds its roots. At 1,000 sites it has 29% more links and saves no hop, and at 100,000 it leaves
+  10% of the sites at 5 hops, against 8%. To gain at every size, its generator must pass the roots to the manifest.
+- The copy gains at most 0.01 s on the reference links, and doubles the burst that already delays real processes. On mobile links it gains 0.04 s, which the
+  model's independent jitter flatters. A copy on slow links only, where `Wait::Urgent` already copies sums, is the next thing to try.
 
 ## Repetitions during the flood
 
