@@ -29,7 +29,7 @@ Two inverter seeds break two rules.
 | A battery fault | `power_tolerance` 8, `no_swing` 3 | 11 | `meet_the_deadline_after_faults`, `silent_derate_of_a_balancing_site` |
 | Slow inverters without a fault | `no_swing` 2, `power_tolerance` 1 | 3 | `stay_within_the_commands_without_faults`, `meet_the_deadline_without_faults` |
 | Meter noise of a dominant site or of batteries out of service | `truthful_status` | 4 | `meter_noise_of_a_dominant_site`, `meter_noise_of_tripped_batteries` |
-| Status leads or trails slow inverters | `truthful_status` | 3 | `status_does_not_lead_slow_inverters`, `status_states_the_power_of_field_inverters` |
+| Status leads or trails slow inverters | `truthful_status` | 3 | `status_states_the_power_of_field_inverters` |
 | A battery fault that the readings show late | `truthful_status` | 3 | `silent_derate_behind_a_slow_register` |
 | A lost site ramps down unmetered | `truthful_status` | 2 | `lost_site_that_ramps_down` |
 | The command is lost during a ramp | `islands_idle` | 2 | `loses_the_command_during_a_ramp` |

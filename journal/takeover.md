@@ -54,3 +54,34 @@ Campaign figures are failing seeds of 71000000 to 71000399, of which 0.3.0 fails
 | Stalls of 0.3 s omitted sites | I had cut the least link timeout from 350 to 140 ms, to gain 0.2 s | It is back. It is waived only in an epoch that the initiator starts because its own neighbors are silent |
 | A partition of 1,000 sites was 50% short for 0.25 s | Ramps had five steps per period, each of which may be a dead site's last write | One step per period. That cost 6 to 9 s of the balance deadline at 450 and 1,000 sites, so fleets of under 2,500 keep fine steps while they balance |
 | Power opposed a small command on slow links | The presumed hold exceeded the command | While its end is uncertain, it counts up to the command |
+| A returned site offered nothing for two epochs | It counted as idle, and so as late, from the first lease that omitted it | Lateness asks whether its last lease has ended |
+| A wiretap saw an audit start at some charge levels only | A takeover's transient outlasted the 3 s that confirm a mismatch | 4 s |
+| `diffuse` was 5% short under stalls of 0.3 s | With more entry sites, stalls started the epoch without a least link timeout, and each false loss cost a fallback | Only `gather` probes |
+| `diffuse` delivered 180% after a merge | An instance that had started before the merge was adopted after it | A merge vetoes the open instance |
+| An island that had just received a reversal doubled the power | Lost sites were presumed to have heard a setpoint only after the mean flood time, but an island floods it further | They are presumed to have heard every setpoint before their silence |
+
+## The rival
+
+I did not run the rival without any wait on this code. An earlier study with a timeout of 1 s measured 0.4 to 0.7 s per fault, at +50% in a partition.
+With 2 s it would over-deliver for longer, after crashes too.
+
+## Results
+
+**The drop at 40,000 sites.** Stalled sites were taken for lost, and the next reversal raised their reservation above the command. In the simulator,
+7% of 1,000 sites that pause for 0.9 s near a reversal take 0.3.0 to 0 W for 1.5 s. They now cost up to 0.42 s outside the tolerance, with
+an error of up to 6.1 of 45 MW. That is not measured on starved processes.
+
+**Fresh seeds are worse.** Of the general campaign's seeds 73000000 to 73000599, 0.3.0 fails 5 and this design 9; 3 are common. Four of the other
+six leave the commanded range by 1 to 7%, and are not traced. 131 seeds break the bound on a fault's cost. On the 2,000 seeds that I tuned on,
+the counts were 18 and about 25, of which about 7 have a battery that ignores its writes or falls silent, which the longer timeout covers later.
+With field inverters, 300 seeds gave 38 and, on an earlier build, 48.
+
+**Traffic** rises from 2.0 to 3.1 kB/s per site at 1,000 sites.
+
+## Open
+
+- A loss is dated by the gateway's silent neighbors, or by the lost initiator's missing announcement. An unrelated earlier fault dates it too early.
+  Dropping the second rule removed an excess of 19% after a gateway's crash, but doubled a setpoint that follows a split.
+- A crash of a site that is no gateway's neighbor is not dated, so the fleet lacks its share for up to a period.
+- Sites that die just after a setpoint without having heard it leave the fleet short until their hold ends.
+- `diffuse` still has its own lease path.

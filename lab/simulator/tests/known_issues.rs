@@ -125,13 +125,10 @@ fn status_states_the_power_of_a_lost_site_that_ramps_down() {
 }
 
 #[test]
-#[should_panic(expected = "truthful_status")]
-fn status_does_not_lead_slow_inverters_after_a_reversal() {
-    // An epoch must start just after the sites have taken the step as settled.
-    let scenario = generate_random_scenario(Campaign::Inverters, 12_100_392).unwrap();
-    for seed in 12_100_392..12_100_492 {
-        assert_rule_holds(&scenario, seed, "truthful_status");
-    }
+#[should_panic(expected = "no_swing")]
+fn battery_that_ignores_its_writes_is_covered_within_three_seconds() {
+    let seeds = [71_000_784, 71_000_725, 71_001_539];
+    assert_rule_holds_in_campaign(Campaign::General, &seeds, "no_swing");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use nexbridge_scenario::{
     Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, Settings, generate_scenario,
 };
 use nexbridge_simulator::{Simulation, SimulationOptions};
-use nexbridge_types::NodeId;
+use nexbridge_types::{NodeId, Power};
 use std::ops::Range;
 
 /// From this size, a balanced fleet writes once per period.
@@ -131,4 +131,62 @@ fn hosts_that_stall_around_a_reversal_cost_only_their_share() {
         assert_shares_within(&shares, -1.45..-0.5);
         assert_shares_within(&shares[170..], -1.01..-0.99);
     }
+}
+
+/// Returns the highest power of 100 sites from 10 s on, as a share of the last of `setpoints`.
+fn measure_peak_share(seed: u64, setpoints: &[(f64, f64)], faults: Vec<Fault>) -> f64 {
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: 100,
+        seed,
+        settings: Settings {
+            duration_s: 18.0,
+            ..Settings::default()
+        },
+        pattern: SetpointPattern::Constant,
+        initial_soc_percent: Some(50.0..=50.0),
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    let template = scenario.setpoints.remove(0);
+    for &(time_s, power_mw) in setpoints {
+        let mut setpoint = template;
+        (setpoint.time_s, setpoint.power) = (time_s, Power((power_mw * 1e6) as i64));
+        scenario.setpoints.push(setpoint);
+    }
+    scenario.faults = faults;
+    let options = SimulationOptions {
+        seed,
+        ..SimulationOptions::default()
+    };
+    let outcome = Simulation::new(&scenario, options).unwrap().finish();
+    let command_w = setpoints.last().unwrap().1 * 1e6;
+    let rows = outcome.traces.power.iter().filter(|row| row.time_s >= 10.0);
+    rows.map(|row| row.total_power_w / command_w)
+        .fold(0.0, f64::max)
+}
+
+fn list_first_sites(count: u32) -> Vec<NodeId> {
+    (0..count).map(NodeId).collect()
+}
+
+#[track_caller]
+fn assert_no_over_delivery(shares: impl Iterator<Item = f64>) {
+    let shares = Vec::from_iter(shares);
+    assert!(
+        shares.iter().all(|share| *share < 1.02),
+        "peak shares are {shares:.2?}"
+    );
+}
+
+#[test]
+fn island_that_has_just_received_a_reversal_causes_no_over_delivery() {
+    assert_no_over_delivery(
+        [0.0, 0.01, 0.02, 0.03, 0.05, 0.08, 0.12, 0.2]
+            .into_iter()
+            .map(|delay_s| {
+                let fault =
+                    build_fault(12.1 + delay_s, FaultAction::Partition, list_first_sites(50));
+                measure_peak_share(3, &[(0.0, 20.0), (12.1, -20.0)], vec![fault])
+            }),
+    );
 }

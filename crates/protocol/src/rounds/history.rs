@@ -22,7 +22,9 @@ impl FaultWindow {
     /// Narrows the window by the neighbors that have fallen silent within it. A gateway's neighbors are a sample of
     /// the fleet, which it probes, so a large loss has some.
     pub fn narrow(self, links: &[LinkActivity]) -> Self {
-        let silent_links = links.iter().filter_map(|link| {
+        // A gateway may have failed on its own, before the sites.
+        let site_links = links.iter().filter(|link| !link.peer.is_gateway());
+        let silent_links = site_links.filter_map(|link| {
             let silent_from = link.unanswered_since? + link.round_trip / 2;
             (link.heard_until >= self.heard_until).then_some((link, silent_from))
         });

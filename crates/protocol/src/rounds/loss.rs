@@ -49,7 +49,7 @@ impl Loss {
         let (history, gathered) = (evidence.history, &epoch.gathered);
         let window = estimate_fault_window(epoch, basis, evidence);
         // If they may have heard a command, they are presumed to follow it. The fleet is otherwise between the two.
-        let (commanded_at, command) = history.find_command(window.silent_from - gathered.mean_age);
+        let (commanded_at, command) = history.find_command(window.silent_from);
         let last_write = (history.find_last_write(window))
             .max(commanded_at + gathered.mean_age)
             .min(window.silent_from);
