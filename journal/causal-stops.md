@@ -66,9 +66,17 @@ It assumes that a removal has reached a majority of every earlier set of gateway
 Eight known issues of the Command area and one of Trust are gone, and two of the eight became rules. The code did not shrink: the register
 has about 1,300 lines against 956, because the exchange, the keys and the migration are new.
 
-In the [command campaign](command-campaign.md), the same two of the seeds 1,400 to 1,599 fail as with 0.3.0's design, and 2 of 400 fresh
-ones. No run has broken a rule on stops, releases or keys. Every failure that remains is a setpoint's, after a step of the fleet time,
-and needs a rank from a clock that never steps.
+In the [command campaign](command-campaign.md), 3 of the fresh seeds 86,000,000 to 86,000,999 fail, with 9,029 faults and 21,998
+commands. That is the rate of 0.3.0's design, 2 of 600, whose failures were not the stop's either. No run has broken `stop_holds`,
+`release_ends_stops`, `removed_key` or `order_delivered`. The failures are known issues of setpoints:
+
+| Seed | Class |
+|---|---|
+| 86,000,249 and 86,000,289 | A line of `setpoint -` waits or is repeated while the fleet time steps, and overrides a newer setpoint |
+| 86,000,091 | A gateway with an old disk misses a setpoint whose key is then removed, and the superseded hold resumes |
+
+In one simulated run of 4,000 sites under the reference conditions, before the review's fixes, a stop was `delivered` after 62 ms and its
+release after 74 ms. Every site had the stop at the first sample, 250 ms after it.
 
 Of six planted bugs, the campaign found four within 40 seeds: a stop file that is not read (3 seeds), no digest (1), a release that voids
 no setpoint (7), and an unanswered command reported as refused (2). It missed a first setpoint that outlives its hold, which the
