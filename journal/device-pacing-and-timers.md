@@ -53,6 +53,14 @@ Of 400 field inverters with each of four timers, every one that refreshes within
 register refreshes in step with the tick. The samples then equal those of an exact timer. Reading `WSetRvrtRem`, or the energy after the last write, would
 resolve that; the first is optional and the second too coarse in small devices.
 
+## The default of 3 s
+
+It had to wait for a takeover that follows the sites' timeouts. With the earlier one, which assumed 1 s, crashes among six uncommissioned sites peaked at 259% of the
+command instead of 113%. With the new one, exact timers of 2 s and of 3 s peak at 145% and 152% there, and below 101% with 50 and 300 sites. Of 80 random seeds
+with field inverters, whose slow class is not measured, 7 fail with either default.
+
+The survivors take an unmeasured timer for exact. Being short for its whole window of 1 to 5 s would cost every uncommissioned fleet seconds at each crash.
+
 ## After a crash
 
 `ExecStopPost` wrote 0 W at once, while the survivors wait for the timer. Waiting there and then writing would correct late timers, but delays

@@ -179,11 +179,13 @@ def check_ignored_revert_timer(fleet: BatteryFleet) -> None:
 
 
 def check_whole_second_timer(fleet: BatteryFleet) -> None:
+    """Neither the default timeout of site 0 nor the commissioned one of the others expires."""
     devices = serve_equal_devices(fleet, Deviation(counts_whole_seconds=True))
     assert "an error from -1.00 to +0.00 s" in fleet.commission_fleet()
+    (fleet.directory / "fleet/keys/0.inverter.json").unlink()
     follow_reversal(fleet)
     timeouts_s = [device.get_point("704.WSetRvrtTms") for device in devices]
-    assert timeouts_s == [2] * SITE_COUNT
+    assert timeouts_s == [3, *[2] * (SITE_COUNT - 1)]
 
 
 def check_timer_that_needs_its_own_write(fleet: BatteryFleet) -> None:

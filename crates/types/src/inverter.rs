@@ -97,9 +97,9 @@ impl InverterProfile {
     /// The longest settling time that commissioning accepts.
     pub const MAX_SETTLING_TIME_S: f64 = 20.0;
 
-    /// Returns the measured tolerance of the revert timer. One that was not measured counts as exact.
+    /// Returns the measured tolerance of the revert timer, or that of any conforming device.
     pub fn get_timer_tolerance(profile: Option<Self>) -> TimerTolerance {
-        (profile.and_then(|profile| profile.revert_timer)).unwrap_or(TimerTolerance::EXACT)
+        (profile.and_then(|profile| profile.revert_timer)).unwrap_or(TimerTolerance::SUNSPEC)
     }
 
     /// Whether a lag of either order describes the response, so that the inverter can get overdrive.
