@@ -135,10 +135,10 @@ fn site_is_enrolled_limited_drained_restored_and_billed() {
     wait_for_outage(&fleet, Some((true, OutageCause::Maintenance)));
     owner.kill(&["site"]);
     wait_for_outage(&fleet, Some((false, OutageCause::Maintenance)));
-    assert_contains(
-        &fleet.run("status --unreachable"),
-        &["100        unreachable     maintenance  20"],
-    );
+    // The list can say again that it is not current, and then has no rows.
+    wait_until("the table lists site 100", || {
+        (fleet.run("status --unreachable")).contains("100        unreachable     maintenance  20")
+    });
     owner.spawn("site", build_site_command()).unwrap();
     wait_for_battery_power(&fleet, 0);
     assert_contains(
