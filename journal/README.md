@@ -114,6 +114,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [The mesh against a central dispatcher and textbook push-sum](peer-comparison.md)
 - [The causes of the fault campaigns' failures](fault-campaign-classes.md)
 - [Reviews of changed checkers and fault tests](checker-reviews.md)
+- [Review of the takeover](takeover-review.md)
 - [Review of the causal stops](causal-stops-review.md)
 - [Review of settlement's transport and of wire version 4](transport-and-envelope-review.md)
 - [Independent check of the promises](independent-check.md)

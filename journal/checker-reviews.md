@@ -339,3 +339,30 @@ no bill is wrong. Their records name different counterparties, and with the pool
 The review of `13dc27a` is by a model that did not write it, and by reading. It is accepted. The range comes from the battery model's true energy at the readings that can
 open the ledger, not from a statement. The wider outer limit only clamps that true range, and is still zero for an ideal inverter. Without a recorded range, the rule equals the old one.
 A site that opened its ledger late would widen its range, up to that limit.
+
+## The response figure, a fault's cost and the takeover
+
+This review is by a model that wrote none of the reviewed changes and none of the product. It is by reading, without mutants.
+Each of the four rules on a fault's cost has a unit test in which it fails. `lost_share` and `no_early_takeover` also failed in the
+runs of the [takeover's review](takeover-review.md).
+
+| Change | Verdict | Reason |
+|---|---|---|
+| Response time, time outside, worst error | Accepted | They follow the definitions, and an unfinished response continues. Only one that begins in a run's last 1.5 s is omitted. Close fault events count the same time twice, which errs against the product |
+| The settling time | **Wider than defined** | Links that are at all slower than the reference ones, such as with 2.1% loss, get the 0.7 s of mobile links |
+| `lost_share` | Accepted, but **wider than P1** in four ways | Each group adds its own net power, so opposite groups do not cancel. That power spans up to 1 s before the fault and 1 s after the sample, and a command of up to 1.3 s before the fault counts as changed. A faulty battery counts with its rating for as long as it is faulty. Loss above 5% on one link exempts the whole fleet until 10 s after it |
+| Recorded stalls count as losses | Accepted, as P1 says | On one host a stall of 50 ms lists every site, so the rules then pass almost any power for 10 s. Read `stalls.csv` before quoting a real run's verdict |
+| `survivors_follow` | Accepted | It samples once a second, so it can miss a shorter violation |
+| `no_early_takeover` | Accepted, but **it does not bound over-delivery** | After a change of the command it allows twice the lost share. It passed a partition that doubled the fleet's power for 1.5 s, and so does P1's wording. `takeover_excess.rs` asserts the magnitude instead |
+| `no_swing` with inexact timers | Accepted | P1 says so. It uses the fleet's latest timer, not only those of the lost sites |
+| Ideal rows in `inverters.csv` earn no allowance | Accepted | Stricter |
+| Older tests omit the four new rules | Accepted | They assert every earlier rule as before. No test on real processes asserts the new ones |
+| Status of a slow mesh: 4.5 s at five phases | Accepted | It bounds every phase, where the old tests compared two gateways at one or two. It no longer asserts that the initiator shows the loss first |
+| Tests that follow the 2 s timeout | Accepted | Their times move with the constant, and their assertions are the same |
+| A large fleet's circulation is measured at 20 s | Accepted | That is the test's precondition. The tolerance and the balance deadline are judged over the same 130 s |
+| Unmetered charging after a restart: 300 s instead of 500 s | **Looser** | The bench ran empty. A latch in the last 200 s is no longer caught; a larger battery would keep them |
+| The handover test's seed 3 became an expected failure | Accepted as **a regression** | The rule is unchanged, and the miss is 0.06% for 10 ms |
+| `status_does_not_lead_slow_inverters_after_a_reversal` is deleted | **Not as strict** | Its cause is not fixed, and that half of its known issue now has no test. It needs a fresh seed or a scripted case |
+| The audit's detector keeps the smallest mismatch, and confirms after 4 s | **Looser, as the product is** | No test of a liar changed. A lie is confirmed 1 s later |
+| The reboot test bounds the last saved interval by the elapsed time | Accepted | Interval 3 must still be saved, and none that has not ended in true time. Exactly 3 depended on when the runner stopped. The clocks' offsets are still checked to 1 s |
+| The owner's journey waits for all three gateways' outage lists | Accepted | Stricter: the same predicate must hold at each gateway instead of any one |
