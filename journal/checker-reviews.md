@@ -366,3 +366,4 @@ runs of the [takeover's review](takeover-review.md).
 | The audit's detector keeps the smallest mismatch, and confirms after 4 s | **Looser, as the product is** | No test of a liar changed. A lie is confirmed 1 s later |
 | The reboot test bounds the last saved interval by the elapsed time | Accepted | Interval 3 must still be saved, and none that has not ended in true time. Exactly 3 depended on when the runner stopped. The clocks' offsets are still checked to 1 s |
 | The owner's journey waits for all three gateways' outage lists | Accepted | Stricter: the same predicate must hold at each gateway instead of any one |
+| The owner's journey waits for the outage table's row | **Slightly looser** | The row is the same, but a list that stops being current just after it has shown the site now passes |

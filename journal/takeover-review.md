@@ -8,6 +8,7 @@ checkers are in the [checker reviews](checker-reviews.md#the-response-figure-a-f
 | Method | Cases |
 |---|---|
 | About 600 simulations of 100 balancing sites, with faults across the epoch period | Partitions with each gateway, two and three losses within one timeout, the initiator's loss, restarts and pauses within a hold, faults around a reversal, one-way links, stopped batteries, inexact timers, mobile links |
+| 16 simulations of 1,000 sites | The first three findings. The first is fixed, and the other two give 18% for 0.55 s in 4 of 12 runs |
 | 3 runs of 60 site processes, with 40 faults | The same, without mobile links. One run had inexact timers |
 | 30 site processes with an independent battery model | A stop or an expiry during a kill, a pause or a one-way fault, and a stop during a restart or a partition |
 | 6 site processes, once each | Timers that count whole seconds, and timers that only their own register restarts. Both pass |
@@ -36,5 +37,5 @@ nothing more about a level.
 
 ## Not tested
 
-Fleets of over 100 sites, field inverters, `diffuse`, dishonest sites, several hosts and the packaged unit. The `member` audit was not run. Its
+Fleets of over 1,000 sites, field inverters, `diffuse`, dishonest sites, several hosts and the packaged unit. The `member` audit was not run. Its
 sites are alone and under a small command, so it does not measure a hold under scarce power.
