@@ -76,6 +76,20 @@ six leave the commanded range by 1 to 7%, and are not traced. 131 seeds break th
 the counts were 18 and about 25, of which about 7 have a battery that ignores its writes or falls silent, which the longer timeout covers later.
 With field inverters, 300 seeds gave 38 and, on an earlier build, 48.
 
+**Workloads** in the simulator, with 1,000 sites and the fresh seeds 7301 and 7302. Each p99 is over 200 setpoints. 4,000 sites are not simulated.
+
+| Workload | Response, p50 / p99 | Time outside per setpoint, p99 | Broken rules |
+|---|---|---|---|
+| `churn` | 0.16 / 2.35 s | 1.21 s | `no_early_takeover` in one run, by 0.26 MW |
+| `harsh` | 0.16 / 2.91 s | 2.22 s | None |
+| `mobile` | 0.89 / 12.0 s | 11.3 s | `power_tolerance` and `lost_share` in both runs, `survivors_follow` in one |
+
+Under a constant command, the median time outside is 0.19 s for a kill, 0.32 s for a pause and 0.62 s for a partition, and the longest is 0.81 s.
+One of the two runs breaks `lost_share` by 0.2 MW. None of these broken rules is traced.
+
+**Privacy.** A member estimates a crashed site's distance from its held power with an error of 8.5 points, against 6.9 from the side of the mean alone.
+A hold that leaks gives 1.6. That run had only 60 sites. The default audit of link traffic passes.
+
 **Traffic** rises from 2.0 to 3.1 kB/s per site at 1,000 sites.
 
 ## Open
