@@ -108,3 +108,7 @@ so I infer that the leases ran out; the logs do not show it. A slow host must co
 
 The settlement still shows: three of the eight setpoints from 70 to 92 s took 1.5 to 4.5 s, while four hosts with 43 to 53% of stolen time were at most 10% idle.
 The other five took 0.33 to 0.55 s.
+
+## 4,000 sites with the new takeover
+
+**Question.** The simulator has no stolen time. Does the takeover's gain hold on real machines, on the scenarios of 0.3.0 above?
