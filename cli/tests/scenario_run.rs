@@ -276,9 +276,17 @@ fn fleet_time_survives_a_restart_and_a_reboot_of_every_node_under_wrong_clocks()
     }
     expect_deadlines_kept(&fixture, runner.wait_with_output().unwrap());
 
-    let records = fixture.load_traces().ledgers.records;
-    let saved_records = records.iter().filter(|row| row.state == RecordState::Saved);
-    assert_eq!(saved_records.map(|row| row.interval).max(), Some(3));
+    let end_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let traces = fixture.load_traces();
+    let records = traces.ledgers.records.iter();
+    let saved_records = records.filter(|row| row.state == RecordState::Saved);
+    let last_interval = saved_records.map(|row| row.interval).max().unwrap();
+    // Interval 3 is saved at about 30 s, when interval 4 has just ended and can be saved with it.
+    let ended_count = ((end_unix_s - traces.figures.origin_unix_s.unwrap()) / 6.0) as u32;
+    assert!(
+        (3..ended_count).contains(&last_interval),
+        "interval {last_interval} is saved, and {ended_count} have ended"
+    );
     for (name, expected_s) in [("0", 172_800.0), ("2", 0.0), ("g0", 172_800.0)] {
         let clock = read_clock(name);
         let [wall_ms, fleet_ms] =
