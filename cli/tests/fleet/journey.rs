@@ -10,19 +10,21 @@ const DATA: &str = "--data owner-data";
 const SITE_IDS: [u32; 6] = [0, 1, 2, 3, 4, 100];
 
 /// Waits until `expected` is the only outage: whether site 100 is reachable, and the cause.
+/// Each gateway takes its own census, and a later `status` may ask any of them, so all must agree.
 #[track_caller]
 fn wait_for_outage(fleet: &TestFleet, expected: Option<(bool, OutageCause)>) {
-    wait_until(&format!("the outage of site 100 is {expected:?}"), || {
-        fleet
-            .fetch_json("status --unreachable --json")
-            .is_some_and(|list: OutageList| {
+    for port in fleet.first_port..fleet.first_port + 3 {
+        let command = format!("status --unreachable --json --url http://127.0.0.1:{port}");
+        wait_until(&format!("`{command}` gives {expected:?}"), || {
+            fleet.fetch_json(&command).is_some_and(|list: OutageList| {
                 let outages = list
                     .outages
                     .iter()
                     .map(|outage| (outage.site_id, (outage.is_reachable, outage.cause)));
                 list.is_current && outages.eq(expected.map(|state| (100, state)))
             })
-    });
+        });
+    }
 }
 
 #[track_caller]
