@@ -106,7 +106,7 @@ fn expect_deadlines_kept(fixture: &Fixture, output: Output) -> String {
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(fixture.get_path("output/report.json").exists(), "{text}");
     let report = check_promises(&fixture.scenario, &fixture.load_traces());
-    assert!(!report.has_failure_besides_fault_cost(), "{text}");
+    assert!(!report.has_failure_besides_fault_cost(), "{report}\n{text}");
     assert_eq!(
         output.status.code(),
         Some(report.has_failure().into()),
