@@ -107,6 +107,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 ## Measurements and reviews
 
 - [Where the time goes](where-the-time-goes.md)
+- [4,000 sites on one machine, in releases 0.1.0 to 0.3.0](one-machine-runs.md)
 - [Counting every setpoint, and bounding a fault's cost](true-figure.md)
 - [The baseline](baseline.md)
 - [Runs of release 0.1.0](release-0.1.0-runs.md)

@@ -112,3 +112,43 @@ The other five took 0.33 to 0.55 s.
 ## 4,000 sites with the new takeover
 
 **Question.** The simulator has no stolen time. Does the takeover's gain hold on real machines, on the scenarios of 0.3.0 above?
+
+One run of each at `b0ccde54`, with the same seeds, network and machine sizes. **These machines were quieter:** 5 to 6% of their time was stolen, against 16%. The runs were not alternated,
+and the commit also has more entry sites, a shorter epoch period and the spread clearing. So the median's gain is mostly the machines', and the takeover's own gain is in [its entry](takeover.md).
+
+| Times in seconds | `churn`, 0.3.0 | `churn` | `storm`, 0.3.0 | `storm` |
+|---|---|---|---|---|
+| Response: p50, p90, **p99**, slowest. The limit under a fault is 0.8 | 0.28, 1.71, **4.78**, 4.90 | 0.19, 0.22, **0.90**, 1.35 | 0.86, 3.66, **6.70**, 6.70 | 0.19, 0.26, **1.28**, 1.28 |
+| Unfinished responses | 10 of 126 | 0 | 41 of 88 | 2 of 89 |
+| Time outside per setpoint, p99 | 3.42 | 0.67 | 5.24 | 0.77 |
+| Worst error; time within the tolerance | 100%; 88.8% | 20%; 99.3% | 6%; 51.5% | 3%; 97.4% |
+| A host's power starts to move: half, 90% and all of the hosts, p50 of the setpoints | 0.07, 0.08, 0.10 | 0.07, 0.07, 0.08 | 0.07, 0.08, 0.10 | 0.07, 0.08, 0.09 |
+| The same, p99 | 0.60, 0.61, 1.02 | 0.07, 0.08, 0.22 | 0.08, 0.10, 0.30 | 0.08, 0.09, 0.23 |
+| Half of its step: p50 | 0.12, 0.14, 0.19 | 0.11, 0.12, 0.13 | 0.12, 0.13, 0.18 | 0.11, 0.12, 0.14 |
+| p99 | 0.97, 0.99, 1.48 | 0.12, 0.14, 0.39 | 0.13, 0.17, 0.48 | 0.12, 0.13, 0.36 |
+| 90% of its step: p50 | 0.16, 0.19, 0.27 | 0.15, 0.16, 0.19 | 0.16, 0.18, 0.24 | 0.15, 0.16, 0.19 |
+| Cores: programs, kernel, interrupts, disk, stolen, idle (%) | 7, 13, 3, 1, 16, 60 | 8, 13, 3, 1, 5, 70 | 9, 15, 3, 1, 16, 56 | 9, 14, 3, 0, 6, 68 |
+| Save: median, slowest | 7.0, 8.7 | 13.7, 20.2 | 7.1, 15.3 | 12.5, 19.4 |
+| Mean charge by ratio consensus | 41% | 42% | 53% | 50% |
+| Promises, now with the rules on a fault's cost | | P1 to P4 pass | | P1, P3 and P4 pass |
+
+The fleet no longer waits as a whole: at the p99, half of the hosts start after 0.07 s instead of 0.60 s.
+
+**Why the last ones were last: a fault.** In `churn`, the second to fourth slowest responses (0.90, 0.62 and 0.44 s) met a mass fault that was not yet summed. The slowest, 1.35 s, came 0.5 s
+after one site's crash, while a tenth of the sites was down, and was not traced. The last hosts were 68 to 90% idle. The worst error is twice the lost share, as for any reversal that the lost sites do not hear.
+
+Four mass faults are too few for a p99, and none was a partition. The simulator has 2.35 s for `churn` at 1,000 sites, where a single site is a larger part of the tolerance.
+
+### The demo on one machine
+
+`nexbridge demo` with 4,000 sites on a quiet machine of 32 cores, alternately, three times each. The new code is the takeover shortly before `b0ccde54`. A run has 7 setpoints.
+
+| | 0.3.0 | New |
+|---|---|---|
+| Start-up (s); runs that started twice | 24.5, 17.7, 15.1; 2 | 13.9, 14.3, 14.2; 1 |
+| Median response (s) | 0.26, 0.23, 0.19 | 0.22, 0.23, 0.19 |
+| Slowest response (s) | 8.37, 6.75, 0.21 | 9.49, 0.28, 0.37 |
+| Datagrams (millions); CPU of the median site (%) | 5.3 to 5.6; 0.17 to 0.19 | 7.1 to 7.4; 0.20 |
+| P1 | Passes without the rule `calm_tolerance` | Fails that rule in all three |
+
+A slowest response of several seconds is a late excursion from the tolerance, and was not traced in either version.
