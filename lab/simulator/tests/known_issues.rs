@@ -4,7 +4,7 @@
 
 use nexbridge_scenario::{
     Fault, FaultAction, GeneratorOptions, RevertTimer, Scenario, SetpointPattern, Settings,
-    TimerPopulation, Verdict, check_promises, generate_scenario,
+    TimerPopulation, Verdict, Workload, check_promises, generate_scenario,
 };
 use nexbridge_simulator::campaign::{Campaign, generate_random_scenario};
 use nexbridge_simulator::{Simulation, SimulationOptions};
@@ -35,6 +35,21 @@ fn assert_rule_holds_in_campaign(campaign: Campaign, seeds: &[u64], name: &str) 
             let scenario = generate_random_scenario(campaign, seed).unwrap();
             assert_rule_holds(&scenario, seed + offset, name);
         }
+    }
+}
+
+/// Runs the first `duration_s` of `workload` with each of `seeds`.
+fn assert_rule_holds_in_workload(
+    workload: Workload,
+    site_count: usize,
+    duration_s: f64,
+    seeds: &[u64],
+    name: &str,
+) {
+    for &seed in seeds {
+        let mut options = workload.build_options(site_count, seed);
+        options.settings.duration_s = duration_s;
+        assert_rule_holds(&generate_scenario(&options).unwrap(), seed, name);
     }
 }
 
@@ -280,4 +295,68 @@ fn survivors_wait_for_a_timer_that_is_later_than_the_others() {
         }];
         assert_rule_holds(&scenario, 0, "no_early_takeover");
     }
+}
+
+#[test]
+#[should_panic(expected = "power_tolerance")]
+fn mobile_workload_meets_the_deadline() {
+    assert_rule_holds_in_workload(Workload::Mobile, 50, 50.0, &[3, 1, 2, 4], "power_tolerance");
+}
+
+#[test]
+#[should_panic(expected = "lost_share")]
+fn mobile_workload_costs_only_the_lost_share() {
+    assert_rule_holds_in_workload(Workload::Mobile, 20, 40.0, &[1, 2, 3, 4], "lost_share");
+}
+
+#[test]
+#[should_panic(expected = "survivors_follow")]
+fn mobile_workload_survivors_follow_a_reversal() {
+    assert_rule_holds_in_workload(
+        Workload::Mobile,
+        20,
+        40.0,
+        &[3, 1, 2, 4],
+        "survivors_follow",
+    );
+}
+
+#[test]
+#[should_panic(expected = "lost_share")]
+fn constant_workload_costs_only_the_lost_share() {
+    assert_rule_holds_in_workload(Workload::Constant, 20, 80.0, &[5, 2, 3], "lost_share");
+}
+
+#[test]
+#[should_panic(expected = "no_early_takeover")]
+fn constant_workload_has_no_early_takeover() {
+    assert_rule_holds_in_workload(Workload::Constant, 20, 40.0, &[1, 2], "no_early_takeover");
+}
+
+#[test]
+#[should_panic(expected = "lost_share")]
+fn random_faults_cost_only_the_lost_share() {
+    assert_rule_holds_in_campaign(Campaign::General, &[73_000_018, 73_000_010], "lost_share");
+}
+
+#[test]
+#[should_panic(expected = "no_swing")]
+fn seeds_that_pass_on_0_3_0_stay_within_the_commands() {
+    assert_rule_holds_in_campaign(
+        Campaign::General,
+        &[73_000_126, 73_000_074, 73_000_277, 73_000_558],
+        "no_swing",
+    );
+}
+
+#[test]
+#[should_panic(expected = "power_tolerance")]
+fn seed_that_passes_on_0_3_0_meets_the_deadline() {
+    assert_rule_holds_in_campaign(Campaign::General, &[73_000_218], "power_tolerance");
+}
+
+#[test]
+#[should_panic(expected = "truthful_status")]
+fn seed_that_passes_on_0_3_0_has_truthful_status() {
+    assert_rule_holds_in_campaign(Campaign::General, &[73_000_098], "truthful_status");
 }
