@@ -79,7 +79,7 @@ impl NodeMonitor {
     pub fn check_credentials(&self, ids: &[NodeId]) -> Result<()> {
         for endpoint in HostPlan::load(&self.directory)?.list_gateway_endpoints() {
             if endpoint.needs_credentials && ids.contains(&endpoint.id) {
-                self.observe_gateway(endpoint.id).with_context(|| {
+                self.observe_gateway(endpoint.id, Duration::MAX).with_context(|| {
                     format!("gateway {} requires TLS or a token; pass --token-file, --ca-file and --url as needed", endpoint.id)
                 })?;
             }
@@ -89,7 +89,8 @@ impl NodeMonitor {
 
     /// Returns what a node must reach again after a restart. A fault from before does not block its repair.
     pub fn derive_expectation(&self, id: NodeId) -> Participation {
-        self.observe_node(id).0.max(Participation::Linked)
+        let (participation, _) = self.observe_node(id, Duration::MAX);
+        participation.max(Participation::Linked)
     }
 
     /// Skips a node that a retirement removes from the plan meanwhile.
@@ -97,9 +98,10 @@ impl NodeMonitor {
         &self,
         mut expectations: Vec<(NodeId, Participation)>,
     ) -> Result<()> {
-        let deadline = Instant::now() + self.timeout;
+        let start = Instant::now();
+        let deadline = start + self.timeout;
         while let Some(&(id, expected)) = expectations.last() {
-            let (participation, cause) = self.observe_node(id);
+            let (participation, cause) = self.observe_node(id, start.elapsed());
             if participation >= expected
                 || !HostPlan::load(&self.directory)?
                     .processes
@@ -118,9 +120,9 @@ impl NodeMonitor {
         Ok(())
     }
 
-    fn observe_node(&self, id: NodeId) -> Observation {
+    fn observe_node(&self, id: NodeId, max_result_age: Duration) -> Observation {
         let observation = if id.is_gateway() {
-            self.observe_gateway(id)
+            self.observe_gateway(id, max_result_age)
         } else {
             self.observe_site(id)
         };
@@ -155,7 +157,9 @@ impl NodeMonitor {
         ))
     }
 
-    fn observe_gateway(&self, id: NodeId) -> Result<Observation> {
+    /// A result that is older than `max_result_age` does not count, because it does not show that the fleet has
+    /// completed an epoch since the restart. See `journal/bugs/quick-gateway-restarts-lower-power.md`.
+    fn observe_gateway(&self, id: NodeId, max_result_age: Duration) -> Result<Observation> {
         let client = self.connection.create_client()?;
         let mut failures = Vec::new();
         for (index, status) in client.fetch_all_statuses().into_iter().enumerate() {
@@ -163,6 +167,10 @@ impl NodeMonitor {
                 Ok(status) if status.gateway != id.to_string() => {}
                 Ok(status) if !status.holds_command => {
                     return Ok((Participation::Linked, NO_MAJORITY.into()));
+                }
+                Ok(status) if status.age_s > Some(max_result_age.as_secs_f64()) => {
+                    let cause = "it has no result that was measured after its start";
+                    return Ok((Participation::Linked, cause.into()));
                 }
                 Ok(_) => {
                     let settlement = client.fetch_settlement_status(index)?;
