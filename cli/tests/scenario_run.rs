@@ -202,15 +202,18 @@ fn applies_every_fault_action_and_keeps_the_promises() {
 
 #[test]
 fn battery_stops_with_its_controller_and_link_faults_reach_the_relay() {
-    let faults = ["2.8,kill_with_battery,0,3,", "2,link_loss_one_way,0-11,6,"];
+    let faults = [
+        "2.8,kill_with_battery,0,3,",
+        "2,link_loss_one_way,0-11 g0,6,",
+    ];
     let fixture = Fixture::new(18.0, 300, &faults);
     expect_deadlines_kept(&fixture, fixture.run_command(RUN));
     let traces = fixture.load_traces();
     let is_delivering = [2.0, 3.0, 18.0].map(|time_s| get_site_power_w(&traces, 0, time_s) != 0.0);
     assert_eq!(is_delivering, [true, false, true]);
-    // Only the gateways' entry sites stay reachable.
+    // Every site is an entry site, so only the four of g0 have no working link.
     let mut statuses = traces.status.iter();
-    assert!(statuses.any(|row| row.unreachable_site_count > Some(1)));
+    assert!(statuses.any(|row| row.unreachable_site_count >= Some(4)));
 }
 
 #[test]
