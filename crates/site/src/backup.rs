@@ -28,7 +28,7 @@ const RESTORED_FILE_NAMES: [&str; 6] = [
 
 /// What a restore has taken from its backup. While that is unchanged, the next restore replaces it.
 #[derive(Default, Serialize, Deserialize)]
-struct RestoredState {
+pub(crate) struct RestoredState {
     settings: OwnerSettings,
     latch: Option<Vec<u8>>,
 }

@@ -4,6 +4,8 @@ pub mod backup;
 pub mod battery_report;
 pub mod capture;
 pub mod control;
+#[cfg(test)]
+mod golden_bytes;
 mod history_keys;
 mod key_material;
 mod owner_service;

@@ -4,6 +4,8 @@ mod access;
 mod blocking;
 mod commands;
 mod dashboard;
+#[cfg(test)]
+mod golden_bytes;
 mod grid_meter;
 mod history;
 mod listener;

@@ -4,6 +4,8 @@
 mod database;
 mod digests;
 mod exchange;
+#[cfg(test)]
+mod golden_bytes;
 mod refill;
 mod repair;
 pub(super) mod routes;
