@@ -1,10 +1,9 @@
-"""Upgrades a running fleet of release 0.3.0, whose binary NEXBRIDGE_0_3_0_BINARY names, by the changelog's steps.
+"""Upgrades a running fleet of release 0.3.0, which `scripts/build-release-0.3.0` builds, by the changelog's steps.
 
 `cli/tests/fleet/ledger/release_0_3_0.rs` checks the same on a stored fleet, without that binary.
 """
 
 import json
-import os
 from pathlib import Path
 
 import pytest
@@ -12,8 +11,10 @@ import pytest
 from running_fleet import BINARY, wait_until
 from upgraded_host import SITES, Host, run_fleet
 
-OLD_BINARY = os.environ.get("NEXBRIDGE_0_3_0_BINARY", "")
-pytestmark = pytest.mark.skipif(not OLD_BINARY, reason="needs NEXBRIDGE_0_3_0_BINARY")
+OLD_BINARY = Path(BINARY).parents[1] / "release-0.3.0/nexbridge"
+pytestmark = pytest.mark.skipif(
+    not OLD_BINARY.exists(), reason="run scripts/build-release-0.3.0 first"
+)
 
 
 def list_prices(host: Host) -> list[list[str]]:
@@ -23,7 +24,7 @@ def list_prices(host: Host) -> list[list[str]]:
 
 def test_every_record_price_stop_limit_and_backup_is_intact(tmp_path: Path) -> None:
     host = Host(tmp_path)
-    host.install_release(Path(OLD_BINARY))
+    host.install_release(OLD_BINARY)
     with run_fleet(host):
         host.run_command("prices set 0.50")
         host.run_command("prices set 0.70 --from 2040-01-01T00:00Z")
@@ -71,7 +72,7 @@ def test_every_record_price_stop_limit_and_backup_is_intact(tmp_path: Path) -> N
 
 def test_rolling_restart_stops_at_the_first_site(tmp_path: Path) -> None:
     host = Host(tmp_path)
-    host.install_release(Path(OLD_BINARY))
+    host.install_release(OLD_BINARY)
     with run_fleet(host):
         host.install_release(Path(BINARY))
         error = host.run_command("fleet restart --timeout 5", 2)
