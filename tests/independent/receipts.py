@@ -14,6 +14,7 @@ import ristretto
 Row = dict[str, str]
 RECEIPT_DOMAIN = b"nexbridge receipt v2\0"
 ACKNOWLEDGEMENT_DOMAIN = b"nexbridge acknowledgement v2\0"
+ROOT_DOMAIN = b"nexbridge batch root v4\0"
 FIRST_GATEWAY_ID = 2**31
 SIGNATURE_LENGTH = 64
 
@@ -54,12 +55,22 @@ def read_varint(stream: BytesIO) -> int:
 
 
 def is_signed_by(key: str, signature: bytes, message: bytes) -> bool:
+    """Also rejects the signatures with a torsion component, which ZIP 215 accepts and no node creates."""
     try:
         public_key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(key))
         public_key.verify(signature, message)
     except InvalidSignature:
         return False
     return True
+
+
+def read_signed_root(stream: BytesIO, signed_bytes: bytes) -> bytes:
+    """Follows the Merkle path in `stream`, from the leaf of `signed_bytes`."""
+    node = blake3(b"\0" + signed_bytes).digest()
+    for _ in range(read_varint(stream)):
+        is_right, sibling = read_varint(stream), stream.read(32)
+        node = blake3(b"\1" + (node + sibling if is_right else sibling + node)).digest()
+    return ROOT_DOMAIN + node
 
 
 def find_receipt_problems(rows: list[Row], keys: dict[str, str]) -> Iterator[str]:
@@ -87,8 +98,12 @@ def find_receipt_problems(rows: list[Row], keys: dict[str, str]) -> Iterator[str
     )
     assert isinstance(matched_links, int)
     acknowledgement = ACKNOWLEDGEMENT_DOMAIN + certified[: stream.tell()]
+    signature_count = read_varint(stream)
+    if signature_count == 0:
+        acknowledgement = read_signed_root(stream, acknowledgement)
+        signature_count = read_varint(stream)
     signer_ids = set()
-    for _ in range(read_varint(stream)):
+    for _ in range(signature_count):
         gateway_id = str(FIRST_GATEWAY_ID + stream.read(1)[0])
         signature = stream.read(SIGNATURE_LENGTH)
         if is_signed_by(keys[gateway_id], signature, acknowledgement):

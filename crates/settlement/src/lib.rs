@@ -10,6 +10,7 @@ mod commitment;
 mod entry;
 pub mod gateway;
 mod header;
+pub mod merkle;
 mod period_opening;
 mod reading;
 mod receipt;

@@ -141,8 +141,9 @@ impl Statement {
 }
 
 impl SealedStatement {
-    /// Covers the most links and intervals of a receipt.
-    pub const MAX_LENGTH: usize = 3_400;
+    /// The most links and intervals of a receipt need 3,400 bytes. Gateways accept more and never decode a statement,
+    /// so a later encoding can add private records, such as adjustments of metered energy, without a change to them.
+    pub const MAX_LENGTH: usize = 8 << 10;
 
     /// Returns the key if the site's secret was `secret` when it sealed this.
     pub fn derive_key(&self, secret: &SecretKey) -> StatementKey {

@@ -123,6 +123,7 @@ impl Books {
             .iter()
             .map(|secret| Signed::new(value, secret).signature);
         Certified {
+            path: Vec::new(),
             value,
             signatures: (0..).zip(signatures).collect(),
         }

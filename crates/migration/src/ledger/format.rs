@@ -3,8 +3,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::AddAssign;
-use ed25519_dalek::{Signature, VerifyingKey};
 use nexbridge_types::keys::SignerKey;
+use nexbridge_types::signed::{Signature, is_valid_signature};
 use std::collections::{BTreeMap, BTreeSet};
 
 const RECORD_DOMAIN: &[u8] = b"nexbridge flow record v1\0";
@@ -40,10 +40,11 @@ impl FlowRecord {
     }
 
     pub fn is_signed_by(&self, signer: &SignerKey, signature: &[u8; 64]) -> bool {
-        let signature = Signature::from_bytes(signature);
-        VerifyingKey::from_bytes(&signer.0)
-            .and_then(|key| key.verify_strict(&self.to_signed_bytes(), &signature))
-            .is_ok()
+        is_valid_signature(
+            self.to_signed_bytes(),
+            Signature::from_bytes(signature),
+            signer,
+        )
     }
 
     pub fn get_counterparty(&self, site: u32) -> u32 {

@@ -2,26 +2,39 @@
 //!
 //! Each gateway signs a decision when it applies it, and sends the signature to the others. So any one
 //! of them can answer a site later. It asks again for signatures that were lost or whose key changed.
+//!
+//! The acknowledgements that one log entry decides form the same batches at every gateway, and one signature covers
+//! a batch. A gateway that lacks a batch or its signatures falls back to signatures on the single acknowledgement.
 
 use super::book::Decision;
 use super::store::Store;
 use super::tables::{
-    ACKNOWLEDGEMENT_SIGNATURES, HEADER_SIGNATURES, HEADERS, Key, RECEIPTS, StoredSignature, Table,
+    ACKNOWLEDGEMENT_SIGNATURES, BATCH_KEYS, BATCH_SIGNATURES, BATCHES, Batch, HEADER_SIGNATURES,
+    HEADERS, Key, StoredSignature, Table, read_decided_receipt,
 };
+use crate::merkle::{build_path, compute_signed_root, hash_leaf};
 use crate::{Acknowledgement, Certified, Header, Interval, Sequence};
-use ed25519_dalek::{Signer, SigningKey};
+use ed25519_dalek::{Signature, Signer, SigningKey};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{FleetParameters, GatewaySet, NodeId};
 use serde::{Deserialize, Serialize};
 use std::io;
 
-/// Names a decision.
+/// Each doubling adds 33 bytes to every certificate.
+const MAX_BATCH_LENGTH: usize = 64;
+
+/// Names what a signature covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Subject {
     Header(Interval),
     Acknowledgement(NodeId, Sequence),
+    /// With its key in `BATCHES`.
+    Batch(Key),
 }
+
+/// A subject with the bytes to sign.
+pub(super) type Unsigned = (Subject, Vec<u8>);
 
 pub(super) trait Certifiable: Signable + Copy {
     fn get_subject(&self) -> Subject;
@@ -46,20 +59,73 @@ impl Subject {
             Self::Acknowledgement(site, sequence) => {
                 (ACKNOWLEDGEMENT_SIGNATURES, [sequence, site.0])
             }
+            Self::Batch(key) => (BATCH_SIGNATURES, key),
         }
     }
 
-    pub fn read_decision(self, store: &impl Store) -> io::Result<Option<Decision>> {
-        Ok(match self {
-            Self::Header(interval) => HEADERS.get(store, [interval, 0])?.map(Decision::Header),
-            Self::Acknowledgement(site, sequence) => {
-                let row = RECEIPTS
-                    .get(store, [sequence, site.0])?
-                    .filter(|row| row.is_decided);
-                row.map(|row| Decision::Acknowledgement(row.acknowledgement))
+    /// Returns `None` unless this gateway has applied the subject.
+    pub fn read_unsigned(self, store: &impl Store) -> io::Result<Option<Unsigned>> {
+        let bytes = match self {
+            Self::Header(interval) => {
+                (HEADERS.get(store, [interval, 0])?).map(|header| header.to_signed_bytes())
             }
+            Self::Acknowledgement(site, sequence) => read_decided_receipt(store, site, sequence)?
+                .map(|row| row.acknowledgement.to_signed_bytes()),
+            Self::Batch(key) => BATCHES
+                .get(store, key)?
+                .map(|batch| batch.to_signed_bytes()),
+        };
+        Ok(bytes.map(|bytes| (self, bytes)))
+    }
+
+    /// Returns the sites whose acknowledgements it covers.
+    pub fn list_sites(self, store: &impl Store) -> io::Result<Vec<NodeId>> {
+        Ok(match self {
+            Self::Header(_) => Vec::new(),
+            Self::Acknowledgement(site, _) => vec![site],
+            Self::Batch(key) => BATCHES.get(store, key)?.unwrap_or_default().sites,
         })
     }
+}
+
+impl Batch {
+    fn to_signed_bytes(&self) -> Vec<u8> {
+        compute_signed_root(self.leaves[0], &build_path(&self.leaves, 0))
+    }
+}
+
+/// Stores the batches of `decisions`, which must be all those of the entry `log_index`, and returns what to sign.
+pub(super) fn store_batches(
+    store: &mut impl Store,
+    log_index: u64,
+    decisions: &[Decision],
+) -> io::Result<Vec<Unsigned>> {
+    let (mut unsigned, mut acknowledgements) = (Vec::new(), Vec::new());
+    for decision in decisions {
+        match decision {
+            Decision::Header(header) => {
+                unsigned.push((header.get_subject(), header.to_signed_bytes()))
+            }
+            Decision::Acknowledgement(acknowledgement) => acknowledgements.push(acknowledgement),
+        }
+    }
+    for (members, batch_index) in acknowledgements.chunks(MAX_BATCH_LENGTH).zip(0..) {
+        if let [only] = members {
+            unsigned.push((only.get_subject(), only.to_signed_bytes()));
+            continue;
+        }
+        // If the index wraps, the overwritten batch falls back to single signatures.
+        let key = [log_index as u32, batch_index];
+        let mut batch = Batch::default();
+        for member in members {
+            BATCH_KEYS.put(store, [member.sequence, member.site.0], &key)?;
+            batch.sites.push(member.site);
+            batch.leaves.push(hash_leaf(&member.to_signed_bytes()));
+        }
+        BATCHES.put(store, key, &batch)?;
+        unsigned.push((Subject::Batch(key), batch.to_signed_bytes()));
+    }
+    Ok(unsigned)
 }
 
 fn compute_fingerprint(key: SignerKey, signed_bytes: &[u8]) -> [u8; 8] {
@@ -69,26 +135,13 @@ fn compute_fingerprint(key: SignerKey, signed_bytes: &[u8]) -> [u8; 8] {
         .expect("a hash has 32 bytes")
 }
 
-/// Signs `decision` as gateway `signer`.
-pub(super) fn sign_decision(
-    signer: u8,
-    key: &SigningKey,
-    decision: &Decision,
-) -> (Subject, StoredSignature) {
-    let (subject, bytes) = match decision {
-        Decision::Header(header) => (header.get_subject(), header.to_signed_bytes()),
-        Decision::Acknowledgement(acknowledgement) => (
-            acknowledgement.get_subject(),
-            acknowledgement.to_signed_bytes(),
-        ),
-    };
-    let fingerprint = compute_fingerprint(SignerKey(key.verifying_key().to_bytes()), &bytes);
-    let signature = StoredSignature {
+/// Signs `bytes` as gateway `signer`.
+pub(super) fn build_signature(signer: u8, key: &SigningKey, bytes: &[u8]) -> StoredSignature {
+    StoredSignature {
         signer,
-        fingerprint,
-        signature: key.sign(&bytes),
-    };
-    (subject, signature)
+        fingerprint: compute_fingerprint(SignerKey(key.verifying_key().to_bytes()), bytes),
+        signature: key.sign(bytes),
+    }
 }
 
 /// A signature may arrive before this gateway has applied its subject.
@@ -125,22 +178,71 @@ impl<'a, S: Store> Certifier<'a, S> {
 
     /// The certificate is valid only if `incomplete_subjects` has not grown.
     pub fn certify<T: Certifiable>(&mut self, value: T) -> io::Result<Certified<T>> {
-        let (table, key) = value.get_subject().locate_signatures();
-        let bytes = value.to_signed_bytes();
-        let mut signers = GatewaySet::default();
-        let mut signatures = Vec::new();
-        for stored in table.get(self.store, key)?.unwrap_or_default() {
-            let key = self.parameters.get_gateway_key(stored.signer);
-            if !signers.is_majority_of(self.parameters.gateways)
-                && key.is_some_and(|key| compute_fingerprint(key, &bytes) == stored.fingerprint)
-            {
-                signers.0 |= 1 << stored.signer;
-                signatures.push((stored.signer, stored.signature));
+        let subject = value.get_subject();
+        let batch_key = match subject {
+            Subject::Acknowledgement(site, sequence) => {
+                BATCH_KEYS.get(self.store, [sequence, site.0])?
+            }
+            _ => None,
+        };
+        if let Some(key) = batch_key
+            && let Some(certified) = self.certify_in_batch(value, key)?
+        {
+            return Ok(certified);
+        }
+        let (table, key) = subject.locate_signatures();
+        let stored = table.get(self.store, key)?.unwrap_or_default();
+        let signatures = self.select_majority(&stored, &value.to_signed_bytes());
+        if signatures.is_none() {
+            self.incomplete_subjects.push(subject);
+            (self.incomplete_subjects).extend(batch_key.map(Subject::Batch));
+        }
+        Ok(Certified::new(value, signatures.unwrap_or_default()))
+    }
+
+    fn certify_in_batch<T: Signable>(
+        &self,
+        value: T,
+        key: Key,
+    ) -> io::Result<Option<Certified<T>>> {
+        let stored = BATCH_SIGNATURES.get(self.store, key)?.unwrap_or_default();
+        let signers = stored
+            .iter()
+            .fold(0, |bits, entry| bits | 1 << entry.signer);
+        if !GatewaySet(signers).is_majority_of(self.parameters.gateways) {
+            return Ok(None);
+        }
+        let leaves = BATCHES.get(self.store, key)?.unwrap_or_default().leaves;
+        let leaf = hash_leaf(&value.to_signed_bytes());
+        let Some(index) = leaves.iter().position(|other| *other == leaf) else {
+            return Ok(None);
+        };
+        let path = build_path(&leaves, index);
+        let signatures = self.select_majority(&stored, &compute_signed_root(leaf, &path));
+        Ok(signatures.map(|signatures| Certified {
+            value,
+            path,
+            signatures,
+        }))
+    }
+
+    /// Returns a smallest majority of the signatures that cover `bytes` under the current keys.
+    fn select_majority(
+        &self,
+        stored: &[StoredSignature],
+        bytes: &[u8],
+    ) -> Option<Vec<(u8, Signature)>> {
+        let (mut signers, mut signatures) = (GatewaySet::default(), Vec::new());
+        for entry in stored {
+            let key = self.parameters.get_gateway_key(entry.signer);
+            if key.is_some_and(|key| compute_fingerprint(key, bytes) == entry.fingerprint) {
+                signers.0 |= 1 << entry.signer;
+                signatures.push((entry.signer, entry.signature));
+            }
+            if signers.is_majority_of(self.parameters.gateways) {
+                return Some(signatures);
             }
         }
-        if !signers.is_majority_of(self.parameters.gateways) {
-            self.incomplete_subjects.push(value.get_subject());
-        }
-        Ok(Certified { value, signatures })
+        None
     }
 }

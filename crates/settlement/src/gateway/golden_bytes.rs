@@ -42,6 +42,9 @@ fn log_and_tables_are_unchanged() {
     add_table(&mut golden, UNRETURNED_SEQUENCES);
     add_table(&mut golden, DEFERRED_RECEIPTS);
     add_table(&mut golden, EXCLUSIONS);
+    add_table(&mut golden, BATCH_KEYS);
+    add_table(&mut golden, BATCHES);
+    add_table(&mut golden, BATCH_SIGNATURES);
     golden.assert_unchanged("log");
 }
 

@@ -7,6 +7,7 @@ use crate::{
     AcknowledgedReceipt, Certified, Commitment, GatewayKeys, Header, Receipt, ReceiptHash,
     Sequence, encode,
 };
+use nexbridge_types::signed::{Signable, SignedBytes, verify_signatures};
 use nexbridge_types::{Instant, Manifest, NodeId, Signed};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -17,7 +18,10 @@ const MAX_BATCH_LENGTH: usize = 256 << 10;
 /// Bounds the queue, with the number of sites, while no leader takes it.
 const MAX_SPARE_ITEM_COUNT: usize = 10_000;
 
-/// What [`verify_receipt`] computes.
+/// A longer batch of signatures saves little more, and one invalid signature makes all of a batch be verified singly.
+pub(super) const VERIFICATION_BATCH_LENGTH: usize = 64;
+
+/// What [`verify_receipts`] computes.
 pub(super) struct Verified {
     hash: ReceiptHash,
     sum: Commitment,
@@ -174,19 +178,36 @@ impl Inbox {
     }
 }
 
-/// Returns `None` if `receipt` is invalid.
-pub(super) fn verify_receipt(manifest: &Manifest, receipt: &Signed<Receipt>) -> Option<Verified> {
-    let member = manifest.find_member(receipt.value.site)?;
-    let is_valid = receipt.value.fleet_id == manifest.parameters.fleet_id
-        && receipt.value.is_well_formed()
-        && receipt.is_signed_by(&member.keys.signing);
-    if !is_valid {
-        return None;
+/// Returns `None` for each of `receipts` that is invalid.
+pub(super) fn verify_receipts(
+    manifest: &Manifest,
+    receipts: &[Signed<Receipt>],
+) -> Vec<Option<Verified>> {
+    let (mut indexes, mut signatures) = (Vec::new(), Vec::new());
+    for (index, Signed { value, signature }) in receipts.iter().enumerate() {
+        if let Some(member) = manifest.find_member(value.site)
+            && value.fleet_id == manifest.parameters.fleet_id
+            && value.is_well_formed()
+        {
+            indexes.push(index);
+            signatures.push(SignedBytes {
+                signature: *signature,
+                signer: member.keys.signing,
+                bytes: value.to_signed_bytes(),
+            });
+        }
     }
-    Some(Verified {
-        hash: receipt.value.compute_hash(),
-        sum: receipt.value.sum_commitments()?.compress(),
-    })
+    let mut verdicts = Vec::from_iter(receipts.iter().map(|_| None));
+    for (index, is_signed) in indexes.into_iter().zip(verify_signatures(&signatures)) {
+        let receipt = &receipts[index].value;
+        if is_signed && let Some(sum) = receipt.sum_commitments() {
+            verdicts[index] = Some(Verified {
+                hash: receipt.compute_hash(),
+                sum: sum.compress(),
+            });
+        }
+    }
+    verdicts
 }
 
 pub(super) fn is_genuine_header(manifest: &Manifest, header: &Certified<Header>) -> bool {

@@ -36,19 +36,27 @@ impl Workers {
         }
     }
 
-    /// Like [`Self::map_inputs`], while the caller's thread runs `task`.
-    pub(super) fn map_inputs_during<I: Sync, O: Send, T>(
+    /// Concatenates the results of `function` for chunks of `inputs`, while the caller's thread runs `task`.
+    pub(super) fn map_chunks_during<I: Sync, O: Send, T>(
         &self,
         inputs: &[I],
-        function: impl Fn(&I) -> O + Send + Sync,
+        max_chunk_length: usize,
+        function: impl Fn(&[I]) -> Vec<O> + Send + Sync,
         task: impl FnOnce() -> T,
     ) -> (Vec<O>, T) {
         let Some(threads) = self.0.as_ref().filter(|_| !inputs.is_empty()) else {
-            return (self.map_inputs(inputs, function), task());
+            let outputs = inputs.chunks(max_chunk_length).flat_map(function).collect();
+            return (outputs, task());
         };
+        let length_per_thread = inputs.len().div_ceil(threads.current_num_threads());
+        let chunks = inputs.par_chunks(
+            length_per_thread
+                .max(MIN_CHUNK_LENGTH)
+                .min(max_chunk_length),
+        );
         let mut outputs = Vec::new();
         let result = threads.in_place_scope(|scope| {
-            scope.spawn(|_| outputs = self.map_inputs(inputs, function));
+            scope.spawn(|_| outputs = chunks.flat_map_iter(function).collect());
             task()
         });
         (outputs, result)
@@ -65,7 +73,8 @@ mod tests {
             for input_count in [0, 5, 1001] {
                 let inputs = Vec::from_iter(0..input_count);
                 let task = || workers.map_inputs(&inputs, |input| input + 1);
-                let outputs = workers.map_inputs_during(&inputs, |input| input + 1, task);
+                let map_chunk = |chunk: &[i32]| Vec::from_iter(chunk.iter().map(|input| input + 1));
+                let outputs = workers.map_chunks_during(&inputs, 64, map_chunk, task);
                 let expected = Vec::from_iter(1..=input_count);
                 assert_eq!(outputs, (expected.clone(), expected));
             }

@@ -1,10 +1,11 @@
-//! The typed rows of a gateway's store. All but the signatures, `FLEET_ID` and `IS_LOG_CONFIRMED` follow
+//! The typed rows of a gateway's store. All but the signatures, the batches, `FLEET_ID` and `IS_LOG_CONFIRMED` follow
 //! from the log alone.
 
 use super::book::Exclusions;
 use super::command::{Location, build_corruption_error};
 use super::prices::{PriceChange, PriceList};
 use super::store::Store;
+use crate::merkle::NodeHash;
 use crate::{
     Acknowledgement, FleetId, Header, Interval, LinkCommitment, Period, Price, Sequence, decode,
     encode,
@@ -54,6 +55,11 @@ pub(super) const PRICE_REPLICA_SEQUENCE: Table<u64> = Table(22, PhantomData);
 pub(super) const HEADER_SIGNATURES: Table<Vec<StoredSignature>> = Table(10, PhantomData);
 /// By sequence and site.
 pub(super) const ACKNOWLEDGEMENT_SIGNATURES: Table<Vec<StoredSignature>> = Table(11, PhantomData);
+/// The key in `BATCHES`, by sequence and site.
+pub(super) const BATCH_KEYS: Table<Key> = Table(30, PhantomData);
+/// By the index of the log entry that has decided it and its index among that entry's, like `BATCH_SIGNATURES`.
+pub(super) const BATCHES: Table<Batch> = Table(31, PhantomData);
+pub(super) const BATCH_SIGNATURES: Table<Vec<StoredSignature>> = Table(32, PhantomData);
 pub(super) const FLEET_ID: Table<FleetId> = Table(12, PhantomData);
 /// Whether this gateway has had evidence that the log is the newest, since it last distrusted its disk.
 pub(super) const IS_LOG_CONFIRMED: Table<bool> = Table(13, PhantomData);
@@ -130,6 +136,13 @@ pub(super) struct StoredSignature {
     /// Identifies the key and the signed bytes, without the cost of a verification.
     pub fingerprint: [u8; 8],
     pub signature: Signature,
+}
+
+/// Two or more acknowledgements under one Merkle root.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Batch {
+    pub sites: Vec<NodeId>,
+    pub leaves: Vec<NodeHash>,
 }
 
 impl<Row: Serialize + DeserializeOwned> Table<Row> {

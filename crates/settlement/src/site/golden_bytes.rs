@@ -1,15 +1,23 @@
 //! What sites sign, store and send.
 
 use super::{ClearingMessage, replicas};
+use crate::merkle::Sibling;
 use crate::transport::{LogReplica, gateway_routes, message};
 use crate::{
-    Acknowledgement, Entry, Header, LinkRecord, PeriodOpening, Reading, Receipt, Statement,
+    Acknowledgement, Certified, Entry, Header, LinkRecord, PeriodOpening, Reading, Receipt,
+    Statement, encode,
 };
 use nexbridge_fixtures::GoldenBytes;
 
 #[test]
 fn records_are_unchanged() {
-    GoldenBytes::default()
+    let mut golden = GoldenBytes::default();
+    // A sample has signatures where the long form has an empty list.
+    let mut certified: Certified<Acknowledgement> = golden.build_sample();
+    certified.path = vec![Sibling::Left([1; 32]), Sibling::Right([2; 32])];
+    golden
+        .add_bytes("batch certificate", &encode(&certified))
+        .add_bytes("batch root", &certified.to_signed_bytes())
         .add_signable::<Header>()
         .add_signable::<Receipt>()
         .add_signable::<LinkRecord>()

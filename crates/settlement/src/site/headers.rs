@@ -96,7 +96,7 @@ mod tests {
                     ..Header::default()
                 };
                 let signatures = Vec::new();
-                buffer.insert_header(time, Certified { value, signatures });
+                buffer.insert_header(time, Certified::new(value, signatures));
             }
             assert_eq!(buffer.is_clearing_open(now, 1, times), is_expected);
         }

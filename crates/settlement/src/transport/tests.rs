@@ -19,7 +19,7 @@ fn build_header(interval: Interval) -> Certified<Header> {
         ..Header::default()
     };
     let signatures = vec![(0, Signed::new(value, &SECRET).signature)];
-    Certified { value, signatures }
+    Certified::new(value, signatures)
 }
 
 struct Mesh {

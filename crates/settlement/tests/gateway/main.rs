@@ -1,5 +1,6 @@
 //! The gateways' pools and the transport, with scripted sites.
 
+mod certificates;
 mod fleet;
 mod joiners;
 mod old_state;

@@ -2,7 +2,9 @@
 
 use super::Pool;
 use crate::gateway::book::Decision;
-use crate::gateway::certificates::{Certifier, Subject, sign_decision, store_signature};
+use crate::gateway::certificates::{
+    Certifier, Subject, Unsigned, build_signature, store_batches, store_signature,
+};
 use crate::gateway::command::{Command, Item};
 use crate::gateway::store::Store;
 use crate::gateway::tables::StoredSignature;
@@ -85,9 +87,16 @@ impl<S: Store> Pool<S> {
                 position,
                 command,
             )?;
-            let is_recent = self.replica.get_commit_index() - index < MAX_SIGNING_LAG;
-            for decision in std::mem::take(&mut self.book.decisions) {
-                self.handle_decision(now, decision, is_recent);
+            let decisions = std::mem::take(&mut self.book.decisions);
+            if self.replica.get_commit_index() - index < MAX_SIGNING_LAG {
+                (self.unsigned_decisions).extend(store_batches(
+                    &mut self.store,
+                    index,
+                    &decisions,
+                )?);
+            }
+            for decision in decisions {
+                self.handle_decision(now, decision);
             }
         }
         self.header_times = self
@@ -118,7 +127,7 @@ impl<S: Store> Pool<S> {
         }
     }
 
-    fn handle_decision(&mut self, now: Instant, decision: Decision, is_recent: bool) {
+    fn handle_decision(&mut self, now: Instant, decision: Decision) {
         match decision {
             Decision::Header(header) => {
                 self.header_times.insert(header.interval, now);
@@ -133,9 +142,6 @@ impl<S: Store> Pool<S> {
                 );
             }
         }
-        if is_recent {
-            self.unsigned_decisions.push_back(decision);
-        }
     }
 
     pub(super) fn sign_new_decisions(&mut self) -> io::Result<()> {
@@ -149,11 +155,11 @@ impl<S: Store> Pool<S> {
     /// Stores the signatures too.
     fn sign_decisions(
         &mut self,
-        decisions: &[Decision],
+        decisions: &[Unsigned],
     ) -> io::Result<Vec<(Subject, StoredSignature)>> {
         let (own_index, key) = (self.own_index, &self.signing_key);
-        let signatures = self.workers.map_inputs(decisions, |decision| {
-            sign_decision(own_index, key, decision)
+        let signatures = self.workers.map_inputs(decisions, |(subject, bytes)| {
+            (*subject, build_signature(own_index, key, bytes))
         });
         for &(subject, signature) in &signatures {
             self.add_signature(subject, signature)?;
@@ -166,9 +172,7 @@ impl<S: Store> Pool<S> {
         subject: Subject,
         signature: StoredSignature,
     ) -> io::Result<()> {
-        if let Subject::Acknowledgement(site, _) = subject {
-            self.requests.changed_sites.insert(site);
-        }
+        (self.requests.changed_sites).extend(subject.list_sites(&self.store)?);
         store_signature(&mut self.store, subject, signature)
     }
 
@@ -185,7 +189,7 @@ impl<S: Store> Pool<S> {
         let mut decisions = Vec::new();
         if self.is_log_running(now) {
             for subject in subjects {
-                decisions.extend(subject.read_decision(&self.store)?);
+                decisions.extend(subject.read_unsigned(&self.store)?);
             }
         }
         self.sign_decisions(&decisions)

@@ -9,11 +9,11 @@ mod replicate;
 pub use freshness::MAX_READ_INDEX_AGE;
 
 use super::attendance::Attendance;
-use super::book::{Book, Decision};
-use super::certificates::Certifier;
+use super::book::Book;
+use super::certificates::{Certifier, Unsigned};
 use super::delivery::Delivery;
 use super::entry_sites::EntrySites;
-use super::inbox::{Inbox, verify_receipt};
+use super::inbox::{Inbox, VERIFICATION_BATCH_LENGTH, verify_receipts};
 use super::leader::Leader;
 use super::links::{Links, PeerMessage};
 use super::parallel::Workers;
@@ -91,7 +91,7 @@ pub struct Pool<S> {
     replica: Replica,
     book: Book,
     /// A deadline can decide more receipts than one step signs.
-    unsigned_decisions: VecDeque<Decision>,
+    unsigned_decisions: VecDeque<Unsigned>,
     delivery: Delivery,
     inbox: Inbox,
     requests: Requests,
@@ -332,9 +332,10 @@ impl<S: Store> Pool<S> {
         }
         let receipts = self.inbox.take_unverified_receipts();
         let (workers, manifest) = (self.workers.clone(), self.manifest.clone());
-        let (verdicts, outcome) = workers.map_inputs_during(
+        let (verdicts, outcome) = workers.map_chunks_during(
             &receipts,
-            |receipt| verify_receipt(&manifest, receipt),
+            VERIFICATION_BATCH_LENGTH,
+            |receipts| verify_receipts(&manifest, receipts),
             || self.apply_committed_entries(now),
         );
         outcome?;
