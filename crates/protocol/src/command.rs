@@ -225,7 +225,12 @@ impl Command {
         if report.is_none() {
             lease.own_hold = self.find_own_hold(&lease);
         }
-        self.schedule.insert_lease(now, lease);
+        // A gateway's schedule stands for the sites'. A regular lease continues theirs, also if the gateway has missed it.
+        let has_missed_predecessor = self.controller.is_none()
+            && !lease.is_switch()
+            && held.is_none_or(|held| held.has_quorum != lease.holds_command);
+        let completed = has_missed_predecessor.then(|| lease.with_start(lease.announced_at, true));
+        self.schedule.insert_lease(now, completed.unwrap_or(lease));
         if let Some(controller) = &mut self.controller {
             controller.handle_status_totals(&lease.totals);
             if self.diffused_offer.is_none() {

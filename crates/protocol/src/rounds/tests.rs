@@ -2,13 +2,13 @@
 
 use super::Rounds;
 use crate::Counters;
-use crate::command::Command;
+use crate::command::{Command, LeaseOrigin};
 use crate::context::Context;
 use crate::wire::announcement::*;
 use crate::wire::frame::{EpochFrame, Frame};
 use crate::wire::lanes::{EPOCH_LANE_COUNT, EpochSum, Layout, MAX_LANE_COUNT};
 use crate::wire::lease::*;
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Topic};
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Lease, LeaseTiming, Offer, Topic};
 use nexbridge_push_sum::gather::{GatherMessage, LinkSets, LinkState, Role};
 use nexbridge_types::*;
 use rand::SeedableRng;
@@ -348,4 +348,32 @@ fn epoch_with_an_unreadable_layout_is_identified_for_a_refusal() {
         };
         assert_eq!(frame.get_epoch_id().unwrap().sequence, 2);
     }
+}
+
+/// The sites subtract their whole shares, so a smaller term of the initiator would pass for lost power.
+#[test]
+fn restarted_gateway_adds_the_whole_command_under_its_first_regular_lease() {
+    const COMMAND: Power = Power(1_000_000);
+    let now = Instant(100_000_000);
+    let mut totals = FleetTotals {
+        lanes: [0; LANE_COUNT],
+        unit: LaneUnit { exponent: 0 },
+        topic: Topic::NONE,
+    };
+    totals.lanes[1..].fill(5_000_000);
+    let timing = LeaseTiming::new(PERIOD, Duration::from_millis(400));
+    let lease = Lease::new(now, timing, totals, Offer::EMPTY)
+        .with_start(now + timing.get_regular_lead(), false);
+    let origin = LeaseOrigin {
+        result_id: EpochId {
+            rank: Rank::new(GATEWAY, 7),
+            sequence: 1,
+        },
+        initiator: GATEWAY,
+        membership_digest: 0,
+    };
+    let mut command = Command::new(None);
+    command.handle_lease(now, origin, lease, None);
+    let powers = command.compute_missing_powers(now + PERIOD, [COMMAND; 2], None, true);
+    assert_eq!(powers, [COMMAND; 2]);
 }
