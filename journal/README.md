@@ -27,6 +27,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 ## Consensus and privacy
 
 - [One mixing engine, and the mean by ratio consensus](ratio-consensus.md)
+- [Ratio consensus under churn](ratio-under-churn.md)
 - [Gather or diffuse](gather-or-diffuse.md)
 - [Noise scale and decay](mask-scale.md)
 - [The charge offset](charge-offset.md)

@@ -93,7 +93,7 @@ pub struct Arguments {
     /// Take the sites and links from the rows `site_a,site_b` of a file
     #[arg(long, value_name = "FILE", conflicts_with_all = ["mesh", "sites"], help_heading = "Fleet")]
     links: Option<PathBuf>,
-    /// Finish epochs by mixing instead of gathering
+    /// Take the summed offer curves from ratio consensus
     #[arg(long, help_heading = "Fleet")]
     diffuse: bool,
     /// Period of the dispatch epochs; a shorter one recovers sooner and costs more CPU and traffic

@@ -36,6 +36,9 @@ pub struct Arguments {
     /// With --random-faults, draw fleets of 2,500 to 4,000 sites
     #[arg(long, requires = "random_faults", conflicts_with = "settlement")]
     large_fleets: bool,
+    /// With --random-faults, run the fleets with finish = "diffuse"
+    #[arg(long, requires = "random_faults", conflicts_with_all = ["settlement", "large_fleets", "inverters", "commands"])]
+    diffuse: bool,
     /// With --random-faults, give the fleets imperfect inverters
     #[arg(long, requires = "random_faults", conflicts_with_all = ["settlement", "large_fleets"])]
     inverters: bool,
@@ -84,6 +87,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Campaign::Commands
     } else if arguments.inverters {
         Campaign::Inverters
+    } else if arguments.diffuse {
+        Campaign::Diffuse
     } else if arguments.large_fleets {
         Campaign::Large
     } else {

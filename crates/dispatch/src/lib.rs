@@ -35,10 +35,11 @@ pub use device::{Device, READING_TIMEOUT};
 pub use hold::{HOLD_COUNT, Hold, OwnHold};
 pub use lease::{Lease, LeaseTimes};
 pub use limits::{OwnerLimits, OwnerLimitsError};
+pub use mean::MeanOrigin;
 pub use meter::READING_AGE;
 pub use offer::{
-    FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, STATUS_LANES, UNBALANCED_COUNT_LANE,
-    list_lane_indexes,
+    FleetTotals, KNOT_COUNT, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, STATUS_LANES,
+    UNBALANCED_COUNT_LANE, list_lane_indexes,
 };
 pub use quantity::OfferQuantity;
 pub use schedule::Schedule;

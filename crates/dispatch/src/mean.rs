@@ -1,39 +1,52 @@
 //! The mean charge level toward which a site balances.
 //!
-//! Ratio consensus yields the mean as it was at the start of an instance, 30 to 60 s ago. The site
-//! moves it on by the energy that the fleet has been commanded and has lost since.
-//! The gathered mean stands in
-//! whenever the two disagree, so neither slow mixing nor a dishonest neighbor can mislead the site.
+//! Ratio consensus yields the mean as it was at the start of an instance, up to 15 s ago. The site moves it on by
+//! the energy that the fleet has been commanded and has lost since. The gathered mean stands in whenever the two
+//! disagree, so neither slow mixing nor a dishonest neighbor can mislead the site.
 
 use crate::SECONDS_PER_POINT_AT_1C;
-use crate::disclosure::compute_max_mean_shift;
 use crate::offer::FleetTotals;
 use nexbridge_types::{Instant, Power};
+use std::time::Duration;
 
-/// Bounds the ratio's difference from the gathered mean, plus the shift by hidden distances that both
-/// have. The rest of the promised 0.02 points covers the age of the gathered mean.
-const MAX_ERROR_PERCENT: f64 = 0.018;
-/// Applies in a fleet of under 4,000 sites, where the shift alone can use up `MAX_ERROR_PERCENT`.
-const MIN_DISAGREEMENT_LIMIT_PERCENT: f64 = 0.0055;
+/// Bounds the ratio's difference from the gathered mean. The other half of the promised 0.05 points covers the age
+/// of the gathered mean, and the shift by hidden distances that both have.
+const MAX_DISAGREEMENT_PERCENT: f64 = 0.025;
 
-/// The share of the batteries' throughput that is lost at a typical round-trip efficiency of 90%. A fleet
-/// that is far from it uses the gathered mean while it moves much power.
+/// The share of the batteries' throughput that is lost at a typical round-trip efficiency of 90%.
 const LOSS_FRACTION: f64 = 0.05;
+
+/// A site's state at the start of an instance.
+#[derive(Clone, Copy)]
+pub struct MeanOrigin {
+    started_at: Instant,
+    expires_at: Instant,
+    drift_percent: f64,
+}
 
 #[derive(Default)]
 pub(crate) struct MeanEstimate {
-    /// The previous instance's ratio, moved on to `updated_at`.
-    ratio_percent: Option<f64>,
-    /// The change of the mean since the start of the running instance.
+    /// The site's ratio in the newest finished instance.
+    ratio_percent: Option<(MeanOrigin, f64)>,
+    /// The change of the mean from the site's start to `updated_at`.
     drift_percent: f64,
     updated_at: Option<Instant>,
 }
 
 impl MeanEstimate {
-    /// Takes the start of an instance, with the ratio of the previous one if the site took part in it.
-    pub(crate) fn start_instance(&mut self, ratio_percent: Option<f64>) {
-        self.ratio_percent = ratio_percent.map(|percent| percent + self.drift_percent);
-        self.drift_percent = 0.0;
+    pub(crate) fn build_origin(&self, started_at: Instant, max_age: Duration) -> MeanOrigin {
+        MeanOrigin {
+            started_at,
+            expires_at: started_at + max_age,
+            drift_percent: self.drift_percent,
+        }
+    }
+
+    /// A fast instance finishes before earlier ones, which must not replace it.
+    pub(crate) fn handle_ratio(&mut self, origin: MeanOrigin, ratio_percent: f64) {
+        if (self.ratio_percent).is_none_or(|(newest, _)| newest.started_at < origin.started_at) {
+            self.ratio_percent = Some((origin, ratio_percent));
+        }
     }
 
     /// Moves the estimate on as if the fleet had followed `target` since the last call.
@@ -42,9 +55,9 @@ impl MeanEstimate {
         let report = totals.build_report(target);
         let drain_w = report.expected_power.0 as f64 + LOSS_FRACTION * report.gross_power.0 as f64;
         let c_rate = drain_w / totals.get_in_service_capacity();
-        let change_percent = -c_rate * elapsed.as_secs_f64() / SECONDS_PER_POINT_AT_1C;
-        self.drift_percent += change_percent;
-        self.ratio_percent = self.ratio_percent.map(|percent| percent + change_percent);
+        self.drift_percent -= c_rate * elapsed.as_secs_f64() / SECONDS_PER_POINT_AT_1C;
+        self.ratio_percent
+            .take_if(|(origin, _)| now > origin.expires_at);
     }
 
     /// Returns the mean in use.
@@ -55,12 +68,9 @@ impl MeanEstimate {
     /// Returns the mean from ratio consensus, unless the gathered one in `totals` must stand in.
     pub(crate) fn get_ratio_percent(&self, totals: &FleetTotals) -> Option<f64> {
         let gathered_percent = totals.get_mean_charge_percent()?;
-        let limit_percent = if totals.get_unbalanced_share() > 0.0 {
-            (MAX_ERROR_PERCENT - compute_max_mean_shift(totals)).max(MIN_DISAGREEMENT_LIMIT_PERCENT)
-        } else {
-            MAX_ERROR_PERCENT
-        };
-        (self.ratio_percent).filter(|percent| (percent - gathered_percent).abs() <= limit_percent)
+        let (origin, ratio_percent) = self.ratio_percent?;
+        let percent = ratio_percent + self.drift_percent - origin.drift_percent;
+        ((percent - gathered_percent).abs() <= MAX_DISAGREEMENT_PERCENT).then_some(percent)
     }
 }
 
@@ -68,6 +78,8 @@ impl MeanEstimate {
 mod tests {
     use super::*;
     use crate::offer::*;
+
+    const MAX_AGE: Duration = Duration::from_secs(15);
 
     /// 1 MWh and 1 MW at `percent`.
     fn build_totals(percent: f64) -> FleetTotals {
@@ -82,36 +94,34 @@ mod tests {
         }
     }
 
-    #[test]
-    fn ratio_follows_the_command_and_yields_to_a_gathered_mean_that_disagrees() {
-        let mut mean = MeanEstimate::default();
-        // The command is clamped to 1C, which takes one point in 36 s.
-        let extrapolate = |mean: &mut MeanEstimate, time_s: u64| {
-            mean.extrapolate(
-                Instant(time_s * 1_000_000),
-                &build_totals(50.0),
-                Power(5_000_000),
-            );
-        };
-        extrapolate(&mut mean, 0);
-        mean.start_instance(None);
-        extrapolate(&mut mean, 36);
-        assert_eq!(mean.get_ratio_percent(&build_totals(49.0)), None);
-        mean.start_instance(Some(50.0));
-        extrapolate(&mut mean, 54);
-        assert_eq!(mean.get_ratio_percent(&build_totals(48.51)), Some(48.5));
-        assert_eq!(mean.get_ratio_percent(&build_totals(48.52)), None);
+    /// The command is clamped to 1C, which takes one point in 36 s. Returns the origin of an instance at `time_s`.
+    fn extrapolate(mean: &mut MeanEstimate, time_s: u64) -> MeanOrigin {
+        let now = Instant(time_s * 1_000_000);
+        mean.extrapolate(now, &build_totals(50.0), Power(5_000_000));
+        mean.build_origin(now, MAX_AGE)
     }
 
     #[test]
-    fn accepted_ratio_and_hidden_distances_stay_within_the_promised_error_at_4000_sites() {
-        let mut totals = build_totals(50.0);
-        totals.lanes[SITE_COUNT_LANE] = 4000;
-        totals.lanes[UNBALANCED_COUNT_LANE] = 1;
-        for (error_percent, is_accepted) in [(0.017, true), (0.019, false)] {
-            let mut mean = MeanEstimate::default();
-            mean.start_instance(Some(50.0 + error_percent - compute_max_mean_shift(&totals)));
-            assert_eq!(mean.get_ratio_percent(&totals).is_some(), is_accepted);
-        }
+    fn ratio_follows_the_command_and_yields_to_a_gathered_mean_that_disagrees() {
+        let mut mean = MeanEstimate::default();
+        extrapolate(&mut mean, 0);
+        let origin = extrapolate(&mut mean, 36);
+        extrapolate(&mut mean, 45);
+        assert_eq!(mean.get_ratio_percent(&build_totals(49.75)), None);
+        mean.handle_ratio(origin, 50.0);
+        assert_eq!(mean.get_ratio_percent(&build_totals(49.77)), Some(49.75));
+        assert_eq!(mean.get_ratio_percent(&build_totals(49.78)), None);
+    }
+
+    #[test]
+    fn ratio_expires_and_no_earlier_instance_replaces_it() {
+        let mut mean = MeanEstimate::default();
+        let [earlier, later] = [0, 9].map(|time_s| extrapolate(&mut mean, time_s));
+        mean.handle_ratio(later, 50.0);
+        mean.handle_ratio(earlier, 60.0);
+        extrapolate(&mut mean, 24);
+        assert!(mean.get_ratio_percent(&build_totals(49.58)).is_some());
+        extrapolate(&mut mean, 25);
+        assert_eq!(mean.get_ratio_percent(&build_totals(49.56)), None);
     }
 }

@@ -31,7 +31,7 @@ pub const fn list_lane_indexes<const N: usize>(first: usize) -> [usize; N] {
 }
 
 /// The first lanes hold the offer curve, from full charge power to full discharge power.
-pub(crate) const KNOT_COUNT: usize = 7;
+pub const KNOT_COUNT: usize = 7;
 /// The knot that holds a site's balancing power and no share of the command.
 pub(crate) const CENTER_KNOT: usize = KNOT_COUNT / 2;
 

@@ -4,23 +4,22 @@
 //! averages over every instance of a day, so the masks far exceed what they hide. See
 //! `journal/ratio-consensus.md`.
 
-use crate::lease::Lease;
 use crate::offer::*;
-use nexbridge_types::FleetParameters;
+use nexbridge_types::{FleetParameters, Power};
+use std::array::from_fn;
 
-/// The mask of the mean's stored energy, in capacities. It hides a level from 2,880 instances a day.
-const MEAN_MASK_CAPACITIES: f64 = 20.0;
-/// The masks of `diffuse`: stored energy in capacities, and power in W per Wh.
-const STORED_ENERGY_MASK_CAPACITIES: f64 = 10.0;
-const POWER_MASK_C_RATE: f64 = 100.0;
-/// The same for the two lanes that show whether and how long a site still balances.
-const UNBALANCED_COUNT_MASK: f64 = 300.0;
-const TIME_TO_BAND_MASK: f64 = 25_000.0;
-/// Sets the resolution of the unmasked site count.
-const SITE_COUNT_SCALE: f64 = 16.0;
+/// The mask of stored energy, in capacities. It hides a level from 34,560 instances a day.
+const ENERGY_MASK_CAPACITIES: f64 = 45.0;
+/// The same for a knot, in W per Wh.
+const POWER_MASK_C_RATE: f64 = 135.0;
+/// The share of the tolerance of the fleet's power that the error of a leased curve may use.
+const MAX_CURVE_ERROR_SHARE: f64 = 0.1;
 
+/// Every instance starts with these two lanes. Those of `diffuse` append the knots.
+pub const STORED_ENERGY_INDEX: usize = 0;
+pub const CAPACITY_INDEX: usize = 1;
 pub const MEAN_LANE_COUNT: usize = 2;
-pub const DIFFUSED_LANE_COUNT: usize = KNOT_COUNT + 7;
+pub const DIFFUSED_LANE_COUNT: usize = MEAN_LANE_COUNT + KNOT_COUNT;
 
 /// One mixed lane.
 #[derive(Clone, Copy)]
@@ -37,10 +36,7 @@ impl RatioLane {
         Self {
             offer_lane,
             scale,
-            is_masked: !matches!(
-                offer_lane,
-                IN_SERVICE_CAPACITY_LANE | WEIGHTED_CAPACITY_LANE | SITE_COUNT_LANE
-            ),
+            is_masked: offer_lane != IN_SERVICE_CAPACITY_LANE,
         }
     }
 
@@ -48,6 +44,10 @@ impl RatioLane {
         f64::from(offer.lanes[self.offer_lane]) / self.scale
     }
 }
+
+/// The summed curve over the summed capacity in service, in W per Wh.
+#[derive(Clone, Copy)]
+pub struct CurveRatios(Curve);
 
 /// Returns the enrolled mean capacity in lane units.
 fn compute_mean_capacity(parameters: &FleetParameters) -> f64 {
@@ -57,100 +57,93 @@ fn compute_mean_capacity(parameters: &FleetParameters) -> f64 {
 
 /// Returns stored energy and capacity on one scale, so that their ratio is the charge level.
 pub fn list_mean_lanes(parameters: &FleetParameters) -> [RatioLane; MEAN_LANE_COUNT] {
-    let scale = MEAN_MASK_CAPACITIES * compute_mean_capacity(parameters);
+    let scale = ENERGY_MASK_CAPACITIES * compute_mean_capacity(parameters);
     [STORED_ENERGY_LANE, IN_SERVICE_CAPACITY_LANE].map(|lane| RatioLane::new(lane, scale))
 }
 
-/// Returns the lanes on which a site's power depends.
+/// Returns the lanes of the mean, and then the knots.
 pub fn list_diffused_lanes(parameters: &FleetParameters) -> [RatioLane; DIFFUSED_LANE_COUNT] {
-    let capacity = compute_mean_capacity(parameters);
-    let energy_scale = STORED_ENERGY_MASK_CAPACITIES * capacity;
-    let other_lanes = [
-        RatioLane::new(STORED_ENERGY_LANE, energy_scale),
-        RatioLane::new(IN_SERVICE_CAPACITY_LANE, energy_scale),
-        RatioLane::new(SITE_COUNT_LANE, SITE_COUNT_SCALE),
-        RatioLane::new(UNBALANCED_COUNT_LANE, UNBALANCED_COUNT_MASK),
-        RatioLane::new(TIME_TO_BAND_LANE, TIME_TO_BAND_MASK),
-        RatioLane::new(BLOCKED_COUNT_LANE, UNBALANCED_COUNT_MASK),
-        RatioLane::new(WEIGHTED_CAPACITY_LANE, energy_scale),
-    ];
-    std::array::from_fn(|index| match index.checked_sub(KNOT_COUNT) {
-        None => RatioLane::new(index, POWER_MASK_C_RATE * capacity),
-        Some(other_index) => other_lanes[other_index],
+    let scale = POWER_MASK_C_RATE * compute_mean_capacity(parameters);
+    from_fn(|index| match index.checked_sub(MEAN_LANE_COUNT) {
+        Some(knot) => RatioLane::new(knot, scale),
+        None => list_mean_lanes(parameters)[index],
     })
 }
 
-/// Returns the estimated total of `offer_lane`, given the `sums` of [`list_diffused_lanes`].
-fn decode_sum(sums: &[f64], offer_lane: usize, parameters: &FleetParameters) -> f64 {
-    let mut lanes = list_diffused_lanes(parameters).into_iter().zip(sums);
-    (lanes.find(|(lane, _)| lane.offer_lane == offer_lane))
-        .map_or(0.0, |(lane, sum)| sum * lane.scale)
+/// Returns the ratios of a node's `mass` in the lanes of [`list_diffused_lanes`], unless it holds no capacity.
+pub fn decode_diffused_curve(mass: [f64; DIFFUSED_LANE_COUNT]) -> Option<CurveRatios> {
+    let capacity = mass[CAPACITY_INDEX] * ENERGY_MASK_CAPACITIES;
+    let ratios = from_fn(|knot| mass[MEAN_LANE_COUNT + knot] * POWER_MASK_C_RATE / capacity);
+    (capacity > 0.0).then_some(CurveRatios(ratios))
 }
 
-/// Returns the error of a node's `sums`, in mask deviations. `check_sum` is that of a lane of masks only.
-///
-/// Behind a bottleneck all nodes draw the same sample of the error, which can be small by chance. The unbalanced
-/// count is an integer, so its fraction is a second sample that costs no traffic.
-pub fn estimate_diffusion_error(sums: &[f64], check_sum: f64, parameters: &FleetParameters) -> f64 {
-    let count = decode_sum(sums, UNBALANCED_COUNT_LANE, parameters);
-    check_sum
-        .abs()
-        .max((count - count.round()).abs() / UNBALANCED_COUNT_MASK)
-}
-
-/// Returns the largest error of a node's estimate of a summed knot, in mask deviations, at which the
-/// fleet's power stays within the least tolerance. Mixing conserves mass, so errors that all sites have
-/// cancel except for a part that shrinks with the root of their number. A gateway samples those. One
-/// poorly connected site may be further off, because its error counts only with its own share.
-///
-/// `sums` are the node's estimates. In an island each site's share is larger, and the islands share the
-/// tolerance, so each gets the bound of a fleet of its own size.
-pub fn compute_max_diffusion_error(
-    sums: &[f64],
-    parameters: &FleetParameters,
-    is_gateway: bool,
-) -> f64 {
-    let enrolled_count = f64::from(parameters.site_count.max(1));
-    let estimated_count = decode_sum(sums, SITE_COUNT_LANE, parameters);
-    let site_count = estimated_count.max(1.0).min(enrolled_count);
-    let unit_wh = LaneUnit::from_parameters(parameters).decode(1) as f64;
-    let mask_w = POWER_MASK_C_RATE * compute_mean_capacity(parameters) * unit_wh;
-    let floor_w = crate::slew::RATING_TOLERANCE * parameters.total_rating.0 as f64 * site_count
-        / enrolled_count;
-    let common_error = floor_w * site_count.sqrt() / 2.0 / mask_w;
-    if is_gateway {
-        return common_error;
-    }
-    common_error.max(floor_w * site_count / 4.0 / mask_w)
-}
-
-/// Builds totals from a site's estimates of the sums of [`list_diffused_lanes`].
-pub fn decode_diffused_totals(
-    sums: [f64; DIFFUSED_LANE_COUNT],
-    own_offer: &Offer,
-    parameters: &FleetParameters,
-) -> FleetTotals {
-    let mut lanes = [0; LANE_COUNT];
-    for (lane, sum) in list_diffused_lanes(parameters).into_iter().zip(sums) {
-        lanes[lane.offer_lane] = (sum * lane.scale).round() as i32;
-    }
-    lanes[TIME_TO_BAND_LANE] = lanes[TIME_TO_BAND_LANE].max(0);
-    // Slew demands are too small for a masked lane, so a site presumes that all others equal its own.
-    lanes[SLEW_DEMAND_LANE] =
-        own_offer.lanes[SLEW_DEMAND_LANE].saturating_mul(lanes[SITE_COUNT_LANE]);
-    FleetTotals {
-        topic: crate::Topic::NONE,
-        lanes,
-        unit: LaneUnit::from_parameters(parameters),
+impl FleetTotals {
+    /// Returns these gathered totals with the curve of `ratios`, unless the fleet would then miss some command by more
+    /// than `MAX_CURVE_ERROR_SHARE` of its tolerance.
+    ///
+    /// The gathered curve gives that error exactly, whether slow mixing, a lost site or a dishonest one has caused it.
+    pub fn substitute_curve(&self, ratios: &CurveRatios) -> Option<Self> {
+        let capacity = f64::from(self.lanes[IN_SERVICE_CAPACITY_LANE]);
+        let mut totals = *self;
+        let mut previous = i32::MIN;
+        for (lane, ratio) in totals.lanes.iter_mut().zip(ratios.0) {
+            *lane = previous.max((ratio * capacity).round() as i32);
+            previous = *lane;
+        }
+        let (true_curve, leased_curve) = (self.get_curve(), totals.get_curve());
+        let is_accurate = |power: f64, true_power: f64| {
+            (power - true_power).abs() <= MAX_CURVE_ERROR_SHARE * self.compute_tolerance(true_power)
+        };
+        // The error and the tolerance are both linear between these powers.
+        let floor_end = self.compute_tolerance_floor_end();
+        let is_accurate_between_knots = [-floor_end, floor_end].into_iter().all(|target| {
+            let point = totals.find_clearing_point(Power(target as i64));
+            is_accurate(
+                point.interpolate(&leased_curve),
+                point.interpolate(&true_curve),
+            )
+        });
+        let is_accurate_at_knots =
+            (0..KNOT_COUNT).all(|knot| is_accurate(leased_curve[knot], true_curve[knot]));
+        (is_accurate_at_knots && is_accurate_between_knots).then_some(totals)
     }
 }
 
-impl Lease {
-    /// Returns the lease under which the sites split the target in proportion to their limits. The change is
-    /// linear, so the new totals are still the sum of the new offers.
-    pub fn remove_balancing(mut self) -> Self {
-        self.totals.lanes[1..KNOT_COUNT - 1].fill(0);
-        self.offer.lanes[1..KNOT_COUNT - 1].fill(0);
-        self
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 1 GWh and 1 GW, so that the tolerance's floor is 100 kW.
+    fn build_totals(curve_mw: [i32; KNOT_COUNT]) -> FleetTotals {
+        let mut lanes = [0; LANE_COUNT];
+        lanes[..KNOT_COUNT].copy_from_slice(&curve_mw.map(|power_mw| power_mw * 1_000_000));
+        lanes[IN_SERVICE_CAPACITY_LANE] = 1_000_000_000;
+        FleetTotals {
+            topic: crate::Topic::NONE,
+            lanes,
+            unit: LaneUnit { exponent: 0 },
+        }
+    }
+
+    #[test]
+    fn ratios_replace_the_gathered_curve_only_within_a_tenth_of_the_tolerance_at_every_command() {
+        let balanced = [-1000, -250, -60, 0, 60, 250, 1000];
+        // A command of zero clears halfway between the knots 3 and 4.
+        let shifted = [-1000, -500, -300, -200, 200, 500, 1000];
+        for (curve_mw, knot, error_w, is_accepted) in [
+            (balanced, 3, 9e3, true),
+            (balanced, 3, 11e3, false),
+            (balanced, 6, -0.9e6, true),
+            (balanced, 6, -1.1e6, false),
+            (shifted, 3, 18e3, true),
+            (shifted, 3, 22e3, false),
+        ] {
+            let totals = build_totals(curve_mw);
+            let mut curve = totals.get_curve();
+            curve[knot] += error_w;
+            let leased = totals.substitute_curve(&CurveRatios(curve.map(|power| power / 1e9)));
+            let expected = is_accepted.then_some(curve);
+            assert_eq!(leased.map(|totals| totals.get_curve()), expected);
+        }
     }
 }

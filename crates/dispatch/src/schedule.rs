@@ -99,7 +99,7 @@ impl Schedule {
         self.leases.drain(..first_needed.max(excess_count));
     }
 
-    pub(crate) fn remove_lease(&mut self, announced_at: Instant) {
+    fn remove_lease(&mut self, announced_at: Instant) {
         (self.leases).retain(|lease| lease.announced_at != announced_at);
     }
 
@@ -108,10 +108,6 @@ impl Schedule {
         if let Some(lease) = self.leases.back_mut() {
             lease.times.end = lease.times.end.max(end);
         }
-    }
-
-    pub(crate) fn clear(&mut self) {
-        self.leases.clear();
     }
 
     pub(crate) fn update_quorums(&mut self, is_quorum: impl Fn(GatewaySet) -> bool) {

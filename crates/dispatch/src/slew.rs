@@ -157,10 +157,20 @@ impl FleetTotals {
         (rating * RATING_TOLERANCE).max(1.0)
     }
 
+    /// Returns the tolerance of the fleet's `power`, in W.
+    pub(crate) fn compute_tolerance(&self, power: f64) -> f64 {
+        self.compute_tolerance_floor()
+            .max(POWER_TOLERANCE * power.abs())
+    }
+
+    /// Returns the power in W from which the tolerance exceeds its floor.
+    pub(crate) fn compute_tolerance_floor_end(&self) -> f64 {
+        self.compute_tolerance_floor() / POWER_TOLERANCE
+    }
+
     /// Whether an `error` of the fleet's power endangers the tolerance of `target`.
     pub fn is_significant_error(&self, error: Power, target: Power) -> bool {
-        let tolerance = POWER_TOLERANCE * self.clamp_power(target).0.abs() as f64;
-        error.0.abs() as f64 > tolerance.max(self.compute_tolerance_floor()) / 2.0
+        error.0.abs() as f64 > self.compute_tolerance(self.clamp_power(target).0 as f64) / 2.0
     }
 }
 

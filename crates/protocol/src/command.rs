@@ -6,13 +6,11 @@ use nexbridge_dispatch::{
     Controller, FleetTotals, HOLD_COUNT, Hold, Lease, LeaseTimes, LeaseTiming, Offer, OfferRequest,
     OwnHold, Schedule, Topic,
 };
-use nexbridge_types::manifest::Finish;
 use nexbridge_types::{
     BatteryReading, FleetParameters, GatewaySet, Instant, NodeId, Power, RoundReport, ServiceEvent,
     StopState,
 };
 use std::borrow::Cow;
-use std::ops::Range;
 use std::time::Duration;
 
 /// One result may be renewed for much longer, and a renewal is no event.
@@ -74,10 +72,6 @@ pub struct Command {
     newest_lease: Option<HeldLease>,
     /// The epochs' leases, at a gateway too.
     schedule: Schedule,
-    /// With `diffuse`, the input to the newest instance. The epochs' leases then grant only the authority.
-    diffused_offer: Option<Offer>,
-    /// With `diffuse`, the site follows the epochs' leases of this period, because no instance has converged.
-    fallback_period: Range<Instant>,
     /// The result of the newest [`ServiceEvent::Round`], and when leases stop counting this node.
     reported_result: Option<(EpochId, Instant)>,
     reported_at: Instant,
@@ -98,8 +92,6 @@ impl Command {
             is_fleet_active: false,
             newest_lease: None,
             schedule: Schedule::default(),
-            diffused_offer: None,
-            fallback_period: Range::default(),
             reported_result: None,
             reported_at: Instant::default(),
             is_omitted: false,
@@ -179,11 +171,7 @@ impl Command {
             *expires_at = end;
         }
         self.schedule.extend_lease(end);
-        if let Some(controller) = self
-            .controller
-            .as_mut()
-            .filter(|_| self.diffused_offer.is_none())
-        {
+        if let Some(controller) = &mut self.controller {
             controller.extend_lease(end);
         }
         self.request_write(now);
@@ -233,15 +221,8 @@ impl Command {
         self.schedule.insert_lease(now, completed.unwrap_or(lease));
         if let Some(controller) = &mut self.controller {
             controller.handle_status_totals(&lease.totals);
-            if self.diffused_offer.is_none() {
-                controller.handle_lease(now, lease);
-            } else if is_newest && !lease.holds_command && held.is_some_and(|held| held.has_quorum)
-            {
-                // The diffused totals count sites from which this one has been cut off.
-                controller.discard_leases();
-            }
+            controller.handle_lease(now, lease);
         }
-        self.apply_fallback_lease(now, lease);
         self.request_write(now);
         if !is_newest {
             return false;
@@ -277,6 +258,7 @@ impl Command {
                 parent: report.parent,
                 is_manifest_current: report.is_manifest_current,
                 usual_age: report.usual_age,
+                curve_source: report.curve_source,
                 gateways: lease.gateways,
                 holds_command: lease.holds_command,
                 is_in_service: lease.offer.is_in_service(),
@@ -313,65 +295,9 @@ impl Command {
             return Offer::EMPTY;
         };
         let command = self.flood.get_commanded_power(now).unwrap_or_default();
-        self.diffused_offer = (parameters.finish == Finish::Diffuse)
-            .then(|| self.diffused_offer.unwrap_or(Offer::EMPTY));
-        let mut offer = match self.diffused_offer {
-            Some(offer) => controller.add_measurements(now, request, offer),
-            None => controller.build_offer(now, request, command),
-        };
+        let mut offer = controller.build_offer(now, request, command);
         controller.write_status_lanes(now, &mut offer, request.unit, topic, parameters);
         offer
-    }
-
-    pub fn build_diffused_offer(&mut self, now: Instant, mut request: OfferRequest) -> Offer {
-        request.is_permitted &= self.may_offer_power();
-        let Some(controller) = &mut self.controller else {
-            return Offer::EMPTY;
-        };
-        let command = self.flood.get_commanded_power(now).unwrap_or_default();
-        *self
-            .diffused_offer
-            .insert(controller.build_dispatch_offer(now, request, command))
-    }
-
-    pub fn handle_diffused_lease(&mut self, now: Instant, lease: Lease) {
-        if let Some(controller) = &mut self.controller {
-            controller.handle_lease(now, lease);
-        }
-        self.request_write(now);
-    }
-
-    /// Makes the site follow the epochs' leases that are announced from `time`, on which all sites agree.
-    /// Returns whether it has followed them until then.
-    pub fn start_fallback(&mut self, now: Instant, time: Instant) -> bool {
-        let is_continued = self.fallback_period.end >= time;
-        if !is_continued {
-            self.fallback_period.start = time;
-        }
-        self.fallback_period.end = Instant(u64::MAX);
-        if let Some(&lease) = self.schedule.get_newest_lease(Instant::default()) {
-            self.apply_fallback_lease(now, lease);
-        }
-        is_continued
-    }
-
-    pub fn is_in_fallback(&self, time: Instant) -> bool {
-        self.fallback_period.contains(&time)
-    }
-
-    /// Returns whether the site has followed the epochs' leases until `time`.
-    pub fn end_fallback(&mut self, time: Instant) -> bool {
-        let is_active = self.fallback_period.end > time;
-        self.fallback_period.end = self.fallback_period.end.min(time);
-        is_active
-    }
-
-    /// Nothing watches the counted sites meanwhile, so the lease must have no balancing flows.
-    fn apply_fallback_lease(&mut self, now: Instant, lease: Lease) {
-        if self.diffused_offer.is_some() && self.fallback_period.contains(&lease.announced_at) {
-            let lease = lease.remove_balancing().with_start(lease.times.start, true);
-            self.handle_diffused_lease(now, lease);
-        }
     }
 
     /// Must follow every setpoint that `flood` accepts or drops.
@@ -434,11 +360,7 @@ impl Command {
         let command = self.flood.get_commanded_power(now).unwrap_or_default();
         let is_quorum = |gateways| self.flood.has_quorum(now, gateways, parameters);
         let controller = self.controller.as_mut()?;
-        // Diffused totals are not signed, so they hold the command only beside a lease that is.
-        let holds_command = self.reported_result.is_some()
-            && (self.newest_lease).is_some_and(|lease| is_quorum(lease.gateways));
-        let has_authority = holds_command || self.diffused_offer.is_none();
-        controller.update_quorums(|gateways| has_authority && is_quorum(gateways));
+        controller.update_quorums(is_quorum);
         controller.poll_write(now, command)
     }
 }

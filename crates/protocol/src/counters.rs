@@ -24,8 +24,6 @@ pub struct Counters {
     pub results_adopted: u64,
     /// Totals of this node's epochs that the manifest's ratings rule out.
     pub implausible_results: u64,
-    /// Instances of `diffuse` that did not converge at every node.
-    pub vetoed_instances: u64,
     /// Service messages that were discarded because their link was down or its queue was full.
     pub dropped_messages: u64,
     pub pauses: u64,

@@ -15,32 +15,17 @@ use std::time::Duration;
 /// Links of one node, gateway links included.
 pub const MAX_LINK_COUNT: usize = 64;
 
-/// How an epoch turns mixed mass into fleet totals.
+/// Where the summed offer curve of a lease comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Finish {
     /// Move all mass to the epoch's initiator. The totals are exact.
     #[default]
     Gather,
-    /// Estimate the totals at each site by ratio consensus, so that no node ever holds a subtotal. It is
-    /// not the default, because it sends twice as much, recovers in up to 10 s instead of 1 s, and gives
-    /// no result on a mesh that mixes slowly. Use it on a healthy random mesh if dispatch must not
-    /// depend on a tree. See `journal/gather-or-diffuse.md`.
+    /// Lease the initiator's estimate from ratio consensus while its error is small, and the gathered curve
+    /// otherwise. It is not the default, because it sends over twice as much and is no faster. Use it if dispatch
+    /// is to run on ratio consensus. See `journal/gather-or-diffuse.md`.
     Diffuse,
-}
-
-/// The period of the instances of `diffuse`. A fault spoils one, so two periods and a ramp must fit P1's 10 s.
-/// The time after the exchanges lets a veto cross the mesh.
-pub const DIFFUSION_PERIOD: Duration = Duration::from_millis(4_350);
-
-impl Finish {
-    /// With `diffuse`, epochs carry only the time, the gateways' authority and the status, so they are rarer.
-    pub fn stretch_epoch_period(self, period: Duration) -> Duration {
-        match self {
-            Self::Gather => period,
-            Self::Diffuse => period * 4,
-        }
-    }
 }
 
 /// The default is not a valid fleet. Tests use it for the fields that they do not depend on.
@@ -109,7 +94,7 @@ impl FleetParameters {
     }
 
     pub fn get_epoch_period(&self) -> Duration {
-        (self.finish).stretch_epoch_period(Duration::from_millis(self.epoch_period_ms.into()))
+        Duration::from_millis(self.epoch_period_ms.into())
     }
 
     pub fn get_gateway_key(&self, index: u8) -> Option<SignerKey> {

@@ -171,6 +171,19 @@ pub struct RoundReport {
     pub unbalanced_site_count: u32,
     /// Sites that balance toward the mean from ratio consensus. The others use the gathered mean.
     pub ratio_mean_site_count: u32,
+    /// That of the summed offer curve. Only a leased one can come from ratio consensus.
+    pub curve_source: TotalsSource,
+}
+
+/// How a total of the fleet was computed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TotalsSource {
+    /// The exact sum of an epoch.
+    #[default]
+    Gather,
+    /// Ratio consensus.
+    Ratio,
 }
 
 #[derive(Clone, Debug)]

@@ -5,7 +5,7 @@ use nexbridge_protocol::lanes::EpochMessage;
 use nexbridge_protocol::wire::DatagramError;
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
-use nexbridge_protocol::wire::mix::{MixBody, MixFrame};
+use nexbridge_protocol::wire::mix::MixFrame;
 use nexbridge_push_sum::gather::{GatherMessage, Role};
 use nexbridge_push_sum::mixing::MixMessage;
 use nexbridge_settlement::site::{ClearingMessage, ClearingStep};
@@ -100,15 +100,14 @@ fn describe_frame(frame: &Frame) -> Value {
 }
 
 fn describe_mix_frame<const N: usize>(name: &str, frame: &MixFrame<N>) -> Value {
-    let message = match frame.body {
-        MixBody::Message(MixMessage::RunningSum {
+    let message = match frame.message {
+        MixMessage::RunningSum {
             exchange_count,
             lanes,
-        }) => {
+        } => {
             json!({ "exchange_count": exchange_count, "running_sum": lanes.map(|lane| lane as i64).to_vec() })
         }
-        MixBody::Message(MixMessage::Reset) => json!("reset"),
-        MixBody::Veto => json!("veto"),
+        MixMessage::Reset => json!("reset"),
     };
     json!({ "type": name, "instance_id": frame.instance_id, "message": message })
 }

@@ -14,13 +14,14 @@ use nexbridge_protocol::wire::announcement::{
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
 use nexbridge_protocol::wire::lease::{AnnouncedLease, AnnouncedTimes};
-use nexbridge_protocol::wire::mix::{MixBody, MixFrame};
+use nexbridge_protocol::wire::mix::MixFrame;
 use nexbridge_push_sum::gather::{GatherMessage, LinkState, Reset, Role, Sum};
 use nexbridge_push_sum::mixing::MixMessage;
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{FleetParameters, Instant, NodeId};
 use rayon::prelude::*;
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -57,8 +58,8 @@ struct HostileNeighbor {
     term_count: u32,
     sequence: u32,
     claimed_start: Option<Instant>,
-    /// The target's newest instance and exchange.
-    instance: Option<(u32, u8)>,
+    /// Per instance, the target's newest exchange, until it has been answered.
+    unanswered_exchanges: BTreeMap<u32, u8>,
     has_withdrawal: bool,
     gathered_percent: Option<f64>,
     /// The ratio of the running sum with the most exchanges, and their number.
@@ -74,7 +75,7 @@ impl HostileNeighbor {
             term_count: 0,
             sequence: 0,
             claimed_start: None,
-            instance: None,
+            unanswered_exchanges: BTreeMap::new(),
             has_withdrawal: false,
             gathered_percent: None,
             mixed_percent: None,
@@ -106,6 +107,7 @@ impl HostileNeighbor {
             gateways: self.parameters.gateways,
             membership_digest: 0,
             keeps_basis: true,
+            source: Default::default(),
             totals: FleetTotals {
                 lanes,
                 unit,
@@ -119,7 +121,7 @@ impl HostileNeighbor {
             is_fleet_active: false,
             stop_sequence: None,
             superseded_before: None,
-            fallback: Default::default(),
+            starts_fast_instance: false,
             is_time_provisional: false,
             initiator: NodeId(0),
             unit_exponent: unit.exponent,
@@ -157,16 +159,15 @@ impl HostileNeighbor {
         }
     }
 
-    /// Returns a frame without mass, which keeps the link live in the target's instance.
-    fn build_mix_frame<const N: usize>(&self) -> Option<MixFrame<N>> {
-        let (instance_id, exchange_count) = self.instance?;
-        Some(MixFrame {
+    /// Returns frames without mass, which keep the link live in each of the target's instances.
+    fn build_mix_frames<const N: usize>(&mut self) -> impl Iterator<Item = MixFrame<N>> {
+        let exchanges = std::mem::take(&mut self.unanswered_exchanges).into_iter();
+        exchanges.map(|(instance_id, exchange_count)| MixFrame {
             instance_id,
-            body: MixBody::Message(MixMessage::RunningSum {
+            message: MixMessage::RunningSum {
                 exchange_count,
                 lanes: [0; N],
-            }),
-            continuity: Default::default(),
+            },
         })
     }
 
@@ -197,14 +198,14 @@ impl HostileNeighbor {
     }
 
     fn handle_mix_frame<const N: usize>(&mut self, frame: &MixFrame<N>) {
-        let MixBody::Message(MixMessage::RunningSum {
+        let MixMessage::RunningSum {
             exchange_count,
             lanes,
-        }) = frame.body
+        } = frame.message
         else {
             return;
         };
-        self.instance = Some((frame.instance_id, exchange_count));
+        (self.unanswered_exchanges).insert(frame.instance_id, exchange_count);
         let mass = self.decoder.decode_mass(&lanes);
         // A target that distrusts the claimed age leaves service, and then mixes no input.
         if mass.capacity_wh > 0.0
@@ -242,11 +243,11 @@ impl Adversary for HostileNeighbor {
             Duration::ZERO
         };
         Frame::Epoch(self.build_epoch_frame(max_age)).encode(plaintext);
-        let mix_frame = match self.parameters.finish {
-            Finish::Gather => self.build_mix_frame().map(Frame::Mean),
-            Finish::Diffuse => self.build_mix_frame().map(Frame::Diffusion),
+        let mix_frames = match self.parameters.finish {
+            Finish::Gather => Vec::from_iter(self.build_mix_frames().map(Frame::Mean)),
+            Finish::Diffuse => Vec::from_iter(self.build_mix_frames().map(Frame::Diffusion)),
         };
-        if let Some(frame) = mix_frame {
+        for frame in mix_frames {
             frame.encode(plaintext);
         }
     }

@@ -173,9 +173,7 @@ impl Execution<'_> {
 
 /// The time between a complete status and time 0, in which the idle fleet builds its offer curves.
 pub fn compute_warmup_time_s(scenario: &Scenario) -> f64 {
-    PREPARATION_TIME_S
-        + scenario.settings.get_diffusion_warmup().as_secs_f64()
-        + WARMUP_EPOCH_COUNT * f64::from(scenario.settings.epoch_period_ms) / 1e3
+    PREPARATION_TIME_S + WARMUP_EPOCH_COUNT * f64::from(scenario.settings.epoch_period_ms) / 1e3
 }
 
 /// Returns the fault events and the snapshots for rollbacks, sorted by time.

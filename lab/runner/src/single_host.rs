@@ -108,7 +108,6 @@ fn estimate_startup_time_s(scenario: &Scenario) -> f64 {
         STARTUP_SERIAL_TIME_PER_SITE_S + STARTUP_CPU_TIME_PER_SITE_S / count_cores() as f64;
     let round_trip_s = (scenario.settings.round_trip_ms + scenario.settings.jitter_ms) / 1e3;
     STARTUP_BASE_TIME_S
-        + scenario.settings.get_diffusion_startup().as_secs_f64()
         + compute_warmup_time_s(scenario)
         + STARTUP_ROUND_TRIP_COUNT * round_trip_s
         + site_time_s * scenario.sites.len() as f64

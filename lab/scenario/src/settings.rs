@@ -3,12 +3,11 @@
 use nexbridge_tables::error::{FileError, WithPath, check_range};
 use nexbridge_tables::input::MAX_TIME_S;
 use nexbridge_tables::table::read_text;
-use nexbridge_types::manifest::{DEFAULT_EPOCH_PERIOD_MS, DIFFUSION_PERIOD, Finish};
+use nexbridge_types::manifest::{DEFAULT_EPOCH_PERIOD_MS, Finish};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU32;
 use std::path::Path;
-use std::time::Duration;
 
 /// The defaults are the reference conditions.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,26 +86,6 @@ impl Settings {
     pub(crate) fn has_slower_links(&self, other: &Self) -> bool {
         self.round_trip_ms + self.jitter_ms > other.round_trip_ms + other.jitter_ms
             || self.loss_percent > other.loss_percent
-    }
-
-    /// The extra time until status counts every site with `diffuse`: four of its longer epoch periods, of which
-    /// two precede the first term, and the wait for an instance.
-    pub fn get_diffusion_startup(&self) -> Duration {
-        match self.finish {
-            Finish::Gather => Duration::ZERO,
-            Finish::Diffuse => {
-                let period = Duration::from_millis(self.epoch_period_ms.into());
-                (self.finish.stretch_epoch_period(period) - period) * 4 + DIFFUSION_PERIOD
-            }
-        }
-    }
-
-    /// The extra time that the fleet then needs to build its offer curves: two instances, and one for a veto.
-    pub fn get_diffusion_warmup(&self) -> Duration {
-        match self.finish {
-            Finish::Gather => Duration::ZERO,
-            Finish::Diffuse => DIFFUSION_PERIOD * 3,
-        }
     }
 
     pub fn save(&self, path: &Path) -> Result<(), FileError> {

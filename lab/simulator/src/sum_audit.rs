@@ -1,8 +1,9 @@
 //! Recomputes an epoch's result from the offers of the nodes whose sums reached the initiator.
 
-use nexbridge_dispatch::{LANE_COUNT, Offer};
+use nexbridge_dispatch::{KNOT_COUNT, LANE_COUNT, Offer};
 use nexbridge_protocol::EpochTapEvent;
 use nexbridge_protocol::lanes::{EpochSum, GATEWAY_LANE};
+use nexbridge_types::service::TotalsSource;
 use nexbridge_types::{GatewaySet, Instant, NodeId};
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -17,6 +18,21 @@ fn compute_key(sum: &EpochSum) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(sum)
 }
 
+/// A curve from ratio consensus may miss each knot by a tenth of the tolerance at that power. All else is exact.
+fn matches_sum((mut lanes, gateways): Totals, source: TotalsSource, expected: &Totals) -> bool {
+    if source == TotalsSource::Ratio {
+        let knots = &expected.0[..KNOT_COUNT];
+        let rating = knots[KNOT_COUNT - 1].max(-knots[0] / 2);
+        for (lane, knot) in lanes.iter_mut().zip(knots) {
+            let tolerance = (knot.abs() / 100).max(rating / 10_000);
+            if (*lane - knot).abs() <= tolerance / 10 {
+                *lane = *knot;
+            }
+        }
+    }
+    (lanes, gateways) == *expected
+}
+
 #[derive(Default)]
 pub struct EpochRecord {
     offers: Vec<(NodeId, Offer)>,
@@ -24,7 +40,7 @@ pub struct EpochRecord {
     sums: Vec<(u64, (NodeId, Vec<u64>))>,
     adopters: Vec<NodeId>,
     /// The distinct results that the initiator has computed or nodes have adopted.
-    results: Vec<Totals>,
+    results: Vec<(Totals, TotalsSource)>,
     pub updated_at: Instant,
 }
 
@@ -47,13 +63,15 @@ impl EpochRecord {
                 // The initiator would discard an implausible total before any node adopts it.
                 if is_total {
                     let gateways = GatewaySet(sum.lanes[GATEWAY_LANE] as u16);
-                    self.add_result((std::array::from_fn(|lane| sum.lanes[lane].into()), gateways));
+                    let lanes = std::array::from_fn(|lane| sum.lanes[lane].into());
+                    self.add_result(((lanes, gateways), TotalsSource::Gather));
                 }
                 self.sums.push((key, (node, child_keys)));
             }
             EpochTapEvent::Adopted { result, .. } => {
                 self.adopters.push(node);
-                self.add_result((result.totals.lanes.map(i64::from), result.gateways));
+                let totals = (result.totals.lanes.map(i64::from), result.gateways);
+                self.add_result((totals, result.source));
             }
         }
     }
@@ -107,7 +125,11 @@ impl EpochRecord {
             ));
         }
         let expected = (lanes, counted_nodes.into_iter().collect());
-        match self.results.iter().find(|result| **result != expected) {
+        match self
+            .results
+            .iter()
+            .find(|(totals, source)| !matches_sum(*totals, *source, &expected))
+        {
             Some(result) => Err(format!(
                 "exact_sum: the result is {result:?}, expected {expected:?}"
             )),
@@ -115,7 +137,7 @@ impl EpochRecord {
         }
     }
 
-    fn add_result(&mut self, result: Totals) {
+    fn add_result(&mut self, result: (Totals, TotalsSource)) {
         if !self.results.contains(&result) {
             self.results.push(result);
         }

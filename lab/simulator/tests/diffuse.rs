@@ -1,49 +1,13 @@
-//! `finish = "diffuse"` on a fleet that is large enough for a site to misestimate the site count.
+//! `finish = "diffuse"` keeps the promises under faults, and on meshes that mix slowly.
 
 use nexbridge_scenario::{
     Fault, FaultAction, FaultPreset, GeneratorOptions, Scenario, SetpointPattern, Settings,
     Verdict, check_promises, generate_scenario,
 };
+use nexbridge_simulator::campaign::{Campaign, generate_random_scenario};
 use nexbridge_simulator::{Simulation, SimulationOptions};
 use nexbridge_types::NodeId;
 use nexbridge_types::manifest::Finish;
-
-#[test]
-fn short_stalls_of_sites_keep_the_power_in_tolerance_while_balancing_starts() {
-    const SITE_COUNT: u32 = 1_000;
-    const COMMAND_W: i64 = 45_000_000;
-    let mut scenario = generate_scenario(&GeneratorOptions {
-        site_count: SITE_COUNT as usize,
-        settings: Settings {
-            duration_s: 14.0,
-            finish: Finish::Diffuse,
-            ..Settings::default()
-        },
-        pattern: SetpointPattern::Constant,
-        peak_mw: Some(COMMAND_W as f64 / 1e6),
-        ..GeneratorOptions::default()
-    })
-    .unwrap();
-    scenario.faults = Vec::from_iter((1..60).map(|index| Fault {
-        time_s: f64::from(index) / 10.0,
-        action: FaultAction::Pause,
-        nodes: (index..SITE_COUNT).step_by(100).map(NodeId).collect(),
-        duration_s: Some(0.3),
-        value: None,
-    }));
-    let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
-    let outcome = simulation.finish();
-    assert_eq!(outcome.violations, [""; 0]);
-    // P1's rule would allow 10 s after each stall.
-    for row in outcome.traces.power.iter().filter(|row| row.time_s >= 1.0) {
-        assert!(
-            (row.total_power_w - COMMAND_W as f64).abs() <= COMMAND_W as f64 / 100.0,
-            "total_power_w is {} at {} s",
-            row.total_power_w,
-            row.time_s
-        );
-    }
-}
 
 #[test]
 fn small_islands_of_a_large_fleet_have_no_net_power() {
@@ -167,12 +131,30 @@ fn build_constant_scenario(duration_s: f64) -> Scenario {
     .unwrap()
 }
 
-#[test]
-fn diffuse_delivers_on_a_ring() {
-    let mut scenario = build_constant_scenario(80.0);
+fn build_ring_scenario(duration_s: f64) -> Scenario {
+    let mut scenario = build_constant_scenario(duration_s);
     let last_id = scenario.sites.len() as u32 - 1;
     scenario.links = Vec::from_iter((0..last_id).map(|id| (NodeId(id), NodeId(id + 1))));
     scenario.links.push((NodeId(0), NodeId(last_id)));
+    scenario
+}
+
+#[test]
+fn diffuse_balances_on_a_ring() {
+    assert_rule_passes(&build_ring_scenario(200.0), 0, "balance_time");
+}
+
+#[test]
+fn diffuse_recovers_in_time_from_random_faults() {
+    for seed in [104, 138, 71, 15, 17, 31] {
+        let scenario = generate_random_scenario(Campaign::Diffuse, seed).unwrap();
+        assert_recovers_in_time(&scenario, seed);
+    }
+}
+
+#[test]
+fn diffuse_delivers_on_a_ring() {
+    let scenario = build_ring_scenario(80.0);
     // P1 lets such a mesh be short, so no rule judges it.
     let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
     for row in (simulation.finish().traces.power.iter()).filter(|row| row.time_s >= 10.0) {
@@ -212,6 +194,10 @@ fn diffuse_recovers_in_time_from_two_faults_that_spoil_two_instances() {
 }
 
 fn assert_recovers_in_time(scenario: &Scenario, seed: u64) {
+    assert_rule_passes(scenario, seed, "power_tolerance");
+}
+
+fn assert_rule_passes(scenario: &Scenario, seed: u64, rule_name: &str) {
     let options = SimulationOptions {
         seed,
         ..SimulationOptions::default()
@@ -219,7 +205,7 @@ fn assert_recovers_in_time(scenario: &Scenario, seed: u64) {
     let outcome = Simulation::new(scenario, options).unwrap().finish();
     let report = check_promises(scenario, &outcome.traces);
     let mut rules = report.promises.iter().flat_map(|promise| &promise.rules);
-    let rule = rules.find(|rule| rule.name == "power_tolerance").unwrap();
+    let rule = rules.find(|rule| rule.name == rule_name).unwrap();
     assert_eq!(rule.verdict, Verdict::Pass, "seed {seed}: {}", rule.reason);
 }
 

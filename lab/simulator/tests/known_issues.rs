@@ -9,7 +9,6 @@ use nexbridge_scenario::{
 use nexbridge_simulator::campaign::{Campaign, generate_random_scenario};
 use nexbridge_simulator::{Simulation, SimulationOptions};
 use nexbridge_types::NodeId;
-use nexbridge_types::manifest::Finish;
 
 fn assert_rule_holds(scenario: &Scenario, seed: u64, name: &str) {
     let options = SimulationOptions {
@@ -186,31 +185,39 @@ fn fleet_balances_in_time_after_faults() {
 }
 
 #[test]
-#[should_panic(expected = "balance_time")]
-fn diffuse_balances_on_a_ring() {
+#[should_panic(expected = "total_power_w")]
+fn short_stalls_of_sites_keep_the_power_in_tolerance_while_balancing_starts() {
+    const SITE_COUNT: u32 = 1_000;
+    const COMMAND_W: i64 = 45_000_000;
     let mut scenario = generate_scenario(&GeneratorOptions {
-        site_count: 30,
+        site_count: SITE_COUNT as usize,
         settings: Settings {
-            duration_s: 200.0,
-            finish: Finish::Diffuse,
+            duration_s: 14.0,
             ..Settings::default()
         },
         pattern: SetpointPattern::Constant,
+        peak_mw: Some(COMMAND_W as f64 / 1e6),
         ..GeneratorOptions::default()
     })
     .unwrap();
-    scenario.links = Vec::from_iter((0..29).map(|id| (NodeId(id), NodeId(id + 1))));
-    scenario.links.push((NodeId(0), NodeId(29)));
-    assert_rule_holds(&scenario, 0, "balance_time");
-}
-
-#[test]
-#[should_panic(expected = "power_tolerance")]
-fn diffuse_recovers_in_time_from_random_faults() {
-    for seed in [104, 138, 71, 15, 17, 31] {
-        let mut scenario = generate_random_scenario(Campaign::General, seed).unwrap();
-        scenario.settings.finish = Finish::Diffuse;
-        assert_rule_holds(&scenario, seed, "power_tolerance");
+    scenario.faults = Vec::from_iter((1..60).map(|index| Fault {
+        time_s: f64::from(index) / 10.0,
+        action: FaultAction::Pause,
+        nodes: (index..SITE_COUNT).step_by(100).map(NodeId).collect(),
+        duration_s: Some(0.3),
+        value: None,
+    }));
+    let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+    let outcome = simulation.finish();
+    assert_eq!(outcome.violations, [""; 0]);
+    // P1's rule would allow 10 s after each stall.
+    for row in outcome.traces.power.iter().filter(|row| row.time_s >= 1.0) {
+        assert!(
+            (row.total_power_w - COMMAND_W as f64).abs() <= COMMAND_W as f64 / 100.0,
+            "total_power_w is {} at {} s",
+            row.total_power_w,
+            row.time_s
+        );
     }
 }
 
@@ -300,7 +307,13 @@ fn survivors_wait_for_a_timer_that_is_later_than_the_others() {
 #[test]
 #[should_panic(expected = "power_tolerance")]
 fn mobile_workload_meets_the_deadline() {
-    assert_rule_holds_in_workload(Workload::Mobile, 50, 50.0, &[3, 1, 2, 4], "power_tolerance");
+    assert_rule_holds_in_workload(
+        Workload::Mobile,
+        50,
+        50.0,
+        &Vec::from_iter(1..=24),
+        "power_tolerance",
+    );
 }
 
 #[test]
@@ -330,7 +343,13 @@ fn constant_workload_costs_only_the_lost_share() {
 #[test]
 #[should_panic(expected = "no_early_takeover")]
 fn constant_workload_has_no_early_takeover() {
-    assert_rule_holds_in_workload(Workload::Constant, 20, 40.0, &[1, 2], "no_early_takeover");
+    assert_rule_holds_in_workload(
+        Workload::Constant,
+        20,
+        40.0,
+        &Vec::from_iter(1..=24),
+        "no_early_takeover",
+    );
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::device::Device;
 use crate::disclosure::{MIN_PROTECTED_SITE_COUNT, compute_hidden_distance};
 use crate::lease::Lease;
 use crate::limits::{OwnerLimits, OwnerLimitsError};
-use crate::mean::MeanEstimate;
+use crate::mean::{MeanEstimate, MeanOrigin};
 use crate::offer::*;
 use crate::schedule::Schedule;
 use crate::slew::SlewBudget;
@@ -208,9 +208,15 @@ impl Controller {
         self.schedule.insert_lease(now, lease);
     }
 
-    /// Takes the start of an instance of the mean's ratio consensus, after the offer that is its input.
-    pub fn start_mean_instance(&mut self, previous_ratio_percent: Option<f64>) {
-        self.mean.start_instance(previous_ratio_percent);
+    /// Returns what [`Self::handle_ratio_mean`] needs about an instance of ratio consensus whose input is the newest
+    /// offer. The site uses its ratio until `max_age` after `started_at`.
+    pub fn build_mean_origin(&self, started_at: Instant, max_age: Duration) -> MeanOrigin {
+        self.mean.build_origin(started_at, max_age)
+    }
+
+    /// Takes the site's ratio at the end of an instance.
+    pub fn handle_ratio_mean(&mut self, origin: MeanOrigin, ratio_percent: f64) {
+        self.mean.handle_ratio(origin, ratio_percent);
     }
 
     /// Returns the mean toward which the site balances, if it is of enough sites to hide this one's level.
@@ -230,16 +236,6 @@ impl Controller {
         self.inherited_timer_end = Some(Instant::default());
         // A stopped fleet may have had a setpoint.
         self.handle_restart();
-    }
-
-    /// Makes the site follow its other leases, as if it had never had the one of `announced_at`.
-    pub fn retract_lease(&mut self, announced_at: Instant) {
-        self.schedule.remove_lease(announced_at);
-    }
-
-    /// Makes the site idle until its next lease.
-    pub fn discard_leases(&mut self) {
-        self.schedule.clear();
     }
 
     /// Must follow every change of which gateways are a quorum.
@@ -274,7 +270,7 @@ impl Controller {
     }
 
     /// Builds the lanes on which the sites' powers depend.
-    pub fn build_dispatch_offer(
+    fn build_dispatch_offer(
         &mut self,
         now: Instant,
         request: OfferRequest,
@@ -362,7 +358,7 @@ impl Controller {
     }
 
     /// Adds the site's presence and its metered power to `offer`.
-    pub fn add_measurements(&self, now: Instant, request: OfferRequest, mut offer: Offer) -> Offer {
+    fn add_measurements(&self, now: Instant, request: OfferRequest, mut offer: Offer) -> Offer {
         let capacity = self.device.get_nameplate().capacity.0 as f64;
         let lanes = &mut offer.lanes;
         lanes[SITE_COUNT_LANE] = 1;

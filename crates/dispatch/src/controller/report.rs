@@ -352,7 +352,7 @@ mod tests {
         for (pause_ms, metered_w) in [(30_000, 0), (3_000, 0), (2_500, 0), (30_000, 100_000)] {
             let mut controller = start_site(100_000);
             let resumed_at = Instant(20_000_000) + Duration::from_millis(pause_ms);
-            controller.discard_leases();
+            controller.schedule = Default::default();
             controller.poll_write(resumed_at, TARGET);
             for step in 0..12 {
                 let now = resumed_at + Duration::from_millis(10 + 250 * step);

@@ -11,9 +11,8 @@ use nexbridge_api::{
 };
 use nexbridge_audit::{AuditStatus, Sanction};
 use nexbridge_commands::HeldStop;
-use nexbridge_dispatch::{LaneUnit, READING_AGE, READING_TIMEOUT};
+use nexbridge_dispatch::{READING_AGE, READING_TIMEOUT};
 use nexbridge_membership::SoftwareVersion;
-use nexbridge_types::manifest::Finish;
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{GatewaySet, Instant, NodeId, Power, RoundReport};
 use std::time::Duration;
@@ -119,10 +118,7 @@ impl FleetView {
                 }
                 Some(_) => BalancingState::Unknown,
             },
-            ratio_mean_site_count: report.map(|report| match self.parameters.finish {
-                Finish::Gather => report.ratio_mean_site_count,
-                Finish::Diffuse => report.site_count,
-            }),
+            ratio_mean_site_count: report.map(|report| report.ratio_mean_site_count),
             unbalanced_site_count: report.map(|report| report.unbalanced_site_count),
             settlement: SettlementProgress {
                 interval_s: self.parameters.settlement_interval_s,
@@ -183,7 +179,7 @@ impl FleetView {
     ) -> Option<i64> {
         let has_unreachable_sites = self.count_unreachable_sites(report) > 0;
         let out_of_service_wh = (report.reachable_capacity - report.in_service_capacity).0;
-        if !has_unreachable_sites && self.is_rounding_error(report, out_of_service_wh) {
+        if !has_unreachable_sites && out_of_service_wh == 0 {
             return Some(0);
         }
         let (_, listed_wh) = self.roster.unreachable?;
@@ -217,8 +213,7 @@ impl FleetView {
     }
 
     fn matches_roster(&self, report: &RoundReport) -> bool {
-        self.find_listed_capacity(report).is_some()
-            && self.is_rounding_error(report, self.compute_unlisted_capacity(report))
+        self.find_listed_capacity(report).is_some() && self.compute_unlisted_capacity(report) == 0
     }
 
     /// Totals that match again do not confirm the roster, because another site may have taken the first one's state.
@@ -251,16 +246,12 @@ impl FleetView {
         self.parameters.site_count.saturating_sub(report.site_count)
     }
 
-    /// The sums of `Finish::Gather` are exact. Those of `Finish::Diffuse` are estimates, which a
-    /// matching census replaces.
     fn compute_unreachable_capacity(&self, report: &RoundReport) -> i64 {
         match self.count_unreachable_sites(report) {
             0 => 0,
-            _ => self.find_listed_capacity(report).unwrap_or(
-                (self.parameters.total_capacity - report.reachable_capacity)
-                    .0
-                    .max(0),
-            ),
+            _ => (self.parameters.total_capacity - report.reachable_capacity)
+                .0
+                .max(0),
         }
     }
 
@@ -269,19 +260,8 @@ impl FleetView {
         let (site_count, capacity_wh) = self.roster.unreachable?;
         let difference_wh =
             capacity_wh - (self.parameters.total_capacity - report.reachable_capacity).0;
-        (site_count == self.count_unreachable_sites(report)
-            && self.is_rounding_error(report, difference_wh))
-        .then_some(capacity_wh)
-    }
-
-    fn is_rounding_error(&self, report: &RoundReport, difference_wh: i64) -> bool {
-        let max_error_wh = match self.parameters.finish {
-            Finish::Gather => 0,
-            Finish::Diffuse => {
-                u64::from(report.site_count) << LaneUnit::from_parameters(&self.parameters).exponent
-            }
-        };
-        difference_wh.unsigned_abs() <= max_error_wh
+        (site_count == self.count_unreachable_sites(report) && difference_wh == 0)
+            .then_some(capacity_wh)
     }
 }
 

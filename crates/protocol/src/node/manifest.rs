@@ -75,6 +75,6 @@ impl Node {
         self.pending_links = 0;
         self.mark_all_links_pending();
         self.rounds.epochs.detach_all(&self.peers);
-        self.rounds.discard_ratio_instances();
+        self.rounds.ratio.discard_instances();
     }
 }

@@ -312,7 +312,7 @@ impl Node {
         }
         self.run_rounds(now, |rounds, context| {
             rounds.handle_timeout(context);
-            rounds.advance_diffusion(context);
+            rounds.ratio.handle_timeout(context);
         });
         self.command.handle_timeout(now);
         self.collect_round_event();
@@ -465,14 +465,8 @@ impl Node {
             }
             self.mark_all_links_pending();
         }
-        if let Some(links) = self.rounds.diffusion.poll_silent_links() {
-            for index in (0..self.neighbors.len()).filter(|index| links >> index & 1 != 0) {
-                self.neighbors[index].link.liveness.request_reply();
-            }
-            self.pending_links |= links;
-        }
         self.pending_links |=
-            self.rounds.epochs.get_unsent_links() | self.rounds.diffusion.get_unsent_links();
+            self.rounds.epochs.get_unsent_links() | self.rounds.ratio.get_urgent_links();
         self.collect_round_event();
     }
 

@@ -172,12 +172,8 @@ impl Node {
             Frame::SetpointAcknowledgement(id) => (self.command.flood)
                 .handle_acknowledgement(&mut self.neighbors[link_index].flood, id),
             Frame::SetpointRequest => self.neighbors[link_index].flood.handle_request(),
-            Frame::Mean(frame) => self.rounds.mean.handle_frame(link_index, frame),
-            Frame::Diffusion(frame) => {
-                self.run_rounds(now, |rounds, context| {
-                    rounds.diffusion.handle_frame(context, link_index, frame)
-                });
-            }
+            Frame::Mean(frame) => self.rounds.ratio.handle_mean_frame(link_index, frame),
+            Frame::Diffusion(frame) => self.rounds.ratio.handle_diffusion_frame(link_index, frame),
             Frame::TimeHint(hint) => self.rounds.clock.handle_hint(now, peer, hint),
             Frame::SiteClock(time) => self.rounds.clock.handle_site_clock_time(now, peer, time),
             Frame::Unknown(frame) => {

@@ -5,7 +5,6 @@ use super::{Direction, Node};
 use crate::link::Wait;
 use crate::wire::datagram::{LinkHeader, MAX_PLAINTEXT_LENGTH};
 use crate::wire::frame::{Frame, MAX_TIME_FRAMES_LENGTH, UnknownFrame};
-use crate::wire::mix::{DiffusionFrame, MeanFrame};
 use crate::wire::{MAX_DATAGRAM_LENGTH, MAX_RECORD_OVERHEAD};
 use nexbridge_push_sum::gather::Expectation;
 use nexbridge_types::{Instant, NodeId};
@@ -63,15 +62,12 @@ impl Node {
             // One direction may still work, and the peer needs this node's resets.
             self.write_epoch_frames(now, link_index, &mut output);
         }
-        while output.len() >= DiffusionFrame::MAX_LENGTH
-            && let Some(frame) = self.rounds.diffusion.poll_frame(link_index)
-            && self.up_links[link_index]
-        {
-            Frame::Diffusion(frame).encode(&mut output);
-        }
+        let is_exchange_due = self.up_links[link_index]
+            && self.rounds.ratio.get_urgent_links() >> link_index & 1 != 0;
         let neighbor = &mut self.neighbors[link_index];
         if output.len() == MAX_PLAINTEXT_LENGTH - LinkHeader::LENGTH
             && !neighbor.link.is_datagram_due()
+            && !is_exchange_due
         {
             return None;
         }
@@ -88,10 +84,8 @@ impl Node {
         if output.len() >= MAX_RECORD_OVERHEAD && self.command.flood.needs_setpoint() {
             Frame::SetpointRequest.encode(&mut output);
         }
-        if output.len() >= MeanFrame::MAX_LENGTH
-            && let Some(frame) = self.rounds.mean.poll_frame(link_index)
-        {
-            Frame::Mean(frame).encode(&mut output);
+        while let Some(frame) = self.rounds.ratio.poll_frame(link_index, output.len()) {
+            frame.encode(&mut output);
         }
         let link = &mut neighbor.link;
         let length = MAX_PLAINTEXT_LENGTH - output.len();

@@ -1,123 +1,181 @@
 //! One instance of the mixing engine on a node's links.
 
-use crate::wire::announcement::Rank;
-use crate::wire::mix::{Continuity, MixBody, MixFrame};
-use nexbridge_push_sum::mixing::{DecayingMasks, MixMessage, MixSettings, Mixer};
-use nexbridge_types::{Energy, FleetParameters};
-use rand::Rng;
+use crate::context::Context;
+use crate::wire::announcement::EpochId;
+use crate::wire::mix::{MAX_RUNNING_SUM, MixFrame};
+use nexbridge_dispatch::ratio_lanes::RatioLane;
+use nexbridge_dispatch::{Controller, LeaseTiming, MeanOrigin, Offer};
+use nexbridge_push_sum::mixing::{DecayingMasks, Lanes, MixSettings, Mixer};
+use nexbridge_types::{Energy, FleetParameters, Instant};
+use std::time::Duration;
 
 /// The standard deviation of a mean-sized site's first masks, in the units of the wire.
-pub const MASK_DEVIATION: f64 = (1 << 26) as f64;
-/// A larger site masks in proportion to its capacity, as far as a running sum of 32 bits has room.
+pub const MASK_DEVIATION: f64 = (1_u64 << 32) as f64;
+/// A larger site masks in proportion to its capacity, as far as a running sum has room.
 const MAX_MASK_FACTOR: f64 = 8.0;
 /// Masks decay by 0.4, slightly faster than the reference mesh mixes.
 const MASK_DECAY_PER_256: u8 = 102;
 /// At 2% loss, one link in 6 million loses this many messages in a row.
 const SILENCE_LIMIT: u8 = 4;
+/// A peer that falls silent later has taken less error with it than the return of its links' mass would leave.
+const RESET_LIMIT: u8 = 6;
+/// An epoch's latency spans about 16 hops, so an exchange of a timed instance lasts three.
+const TIMED_EXCHANGES_PER_LATENCY: u32 = 5;
 
-/// A node's input to an instance.
-pub struct InstanceInput<const N: usize> {
-    /// In mask deviations.
-    pub values: [f64; N],
-    pub is_masked: [bool; N],
-    pub capacity: Energy,
-    /// As in [`MixSettings`].
-    pub reset_limit: u8,
-    /// Includes the links that the instance does not use.
-    pub up_link_count: usize,
+#[derive(Clone, Copy)]
+pub enum Pace {
+    /// One exchange per epoch, whose frames ride on the epoch's datagrams.
+    PerEpoch,
+    Timed {
+        first_at: Instant,
+        interval: Duration,
+    },
+}
+
+impl Pace {
+    /// Returns the fastest pace for a mesh with `timing`. A timed instance begins once the epoch of `started_at` has
+    /// reached every node.
+    pub fn select_fastest(started_at: Instant, timing: LeaseTiming) -> Self {
+        let interval = timing.period.max(timing.latency) / TIMED_EXCHANGES_PER_LATENCY;
+        if interval >= timing.period {
+            return Self::PerEpoch;
+        }
+        Self::Timed {
+            first_at: started_at + timing.get_lead(),
+            interval,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct InstanceStart {
+    pub epoch_id: EpochId,
+    /// `None` at a gateway.
+    pub mean_origin: Option<MeanOrigin>,
+    pub pace: Pace,
+    pub exchange_count: u8,
+    pub includes_gateways: bool,
 }
 
 pub struct Instance<const N: usize> {
-    pub id: u32,
-    pub mixer: Mixer<N>,
+    pub start: InstanceStart,
+    id: u32,
+    mixer: Mixer<N>,
+    /// Bit `i` is set if link `i` takes part.
+    links: u64,
     /// Bit `i` is set if link `i` has a frame to send.
-    pub unsent_links: u64,
-    link_count: usize,
+    unsent_links: u64,
+    is_finished: bool,
 }
 
-/// Nodes mix only with those that agree on the term, the instance's index and the manifest, which
-/// sets the lanes' scales.
-pub fn derive_instance_id(rank: Rank, index: u64, parameters: &FleetParameters) -> u32 {
-    let words = [rank.0.into(), index, parameters.revision].map(u64::to_le_bytes);
+/// Nodes mix only with those that agree on the epoch and on the manifest, which sets the lanes' scales.
+fn derive_instance_id(id: EpochId, parameters: &FleetParameters) -> u32 {
+    let words = [id.rank.0.into(), id.sequence.into(), parameters.revision].map(u64::to_le_bytes);
     let [a, b, c, d, ..] = *blake3::hash(words.as_flattened()).as_bytes();
     u32::from_le_bytes([a, b, c, d])
 }
 
 impl<const N: usize> Instance<N> {
     pub fn new(
-        id: u32,
-        input: InstanceInput<N>,
-        usable_links: impl ExactSizeIterator<Item = bool>,
-        parameters: &FleetParameters,
+        context: &Context,
+        start: InstanceStart,
+        lanes: [RatioLane; N],
+        offer: &Offer,
     ) -> Self {
-        let relative_capacity = input.capacity.0 as f64 * f64::from(parameters.site_count)
+        let parameters = context.parameters;
+        let controller = context.command.controller.as_ref();
+        let capacity = controller.map_or(Energy::ZERO, Controller::get_capacity);
+        let relative_capacity = capacity.0 as f64 * f64::from(parameters.site_count)
             / parameters.total_capacity.0.max(1) as f64;
         let deviation = (MASK_DEVIATION * relative_capacity.clamp(1.0, MAX_MASK_FACTOR)) as i128;
-        let deviations = input
-            .is_masked
-            .map(|is_masked| i128::from(is_masked) * deviation);
+        let deviations = lanes.map(|lane| i128::from(lane.is_masked) * deviation);
         let settings = MixSettings {
             masks: DecayingMasks {
                 node_deviation: deviations,
                 link_deviation: deviations,
                 decay_per_256: MASK_DECAY_PER_256,
             },
-            max_running_sum: [i32::MAX.into(); N],
+            max_running_sum: [MAX_RUNNING_SUM.into(); N],
             silence_limit: SILENCE_LIMIT,
-            reset_limit: input.reset_limit,
+            reset_limit: RESET_LIMIT,
         };
-        let link_count = usable_links.len();
-        let lanes = (input.values).map(|value| i128::from((value * MASK_DEVIATION).round() as i64));
-        let mut mixer = Mixer::new(lanes, link_count, settings);
+        let input =
+            lanes.map(|lane| i128::from((lane.encode(offer) * MASK_DEVIATION).round() as i64));
+        let mut mixer = Mixer::new(input, context.peers.len(), settings);
         // On a node's last live link, the gather reveals its input too.
-        if input.up_link_count <= 1 {
+        if context.up_links.iter().filter(|is_up| **is_up).count() <= 1 {
             mixer.allow_single_peer();
         }
-        for (link_index, _) in usable_links.enumerate().filter(|(_, is_usable)| !is_usable) {
-            mixer.reset_link(link_index);
+        let gateway_count = u32::from(start.includes_gateways) * parameters.gateways.0.count_ones();
+        mixer.set_node_count(parameters.site_count + gateway_count);
+        let mut links = 0;
+        for (link_index, peer) in context.peers.iter().enumerate() {
+            let is_member = start.includes_gateways || !peer.is_gateway();
+            links |= u64::from(is_member) << link_index;
+            if !is_member || !context.up_links[link_index] {
+                mixer.reset_link(link_index);
+            }
         }
         Self {
-            id,
+            start,
+            id: derive_instance_id(start.epoch_id, parameters),
             mixer,
+            links,
             unsent_links: 0,
-            link_count,
+            is_finished: false,
         }
     }
 
-    pub fn run_exchange(&mut self, rng: &mut impl Rng) {
-        self.mixer.run_exchange(rng);
-        self.mark_all_links_unsent();
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
     }
 
-    pub fn mark_all_links_unsent(&mut self) {
-        self.unsent_links = (0..self.link_count).fold(0, |links, index| links | 1 << index);
+    pub fn get_mass(&self) -> Lanes<N> {
+        self.mixer.get_mass()
     }
 
-    /// Whether every link that is not reset has delivered at least `exchange_count` exchanges.
-    pub fn has_heard_all_peers(&self, exchange_count: u8) -> bool {
-        (0..self.link_count).all(|link_index| {
-            self.mixer.is_link_reset(link_index)
-                || self.mixer.get_peer_exchange_count(link_index) >= exchange_count
-        })
+    pub fn handle_epoch(&mut self, context: &mut Context) {
+        if matches!(self.start.pace, Pace::PerEpoch) {
+            self.advance(context);
+        }
     }
 
-    /// Bit `i` is set if link `i` is not reset.
-    pub fn find_open_links(&self) -> u64 {
-        (0..self.link_count)
-            .filter(|index| !self.mixer.is_link_reset(*index))
-            .fold(0, |links, index| links | 1 << index)
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        match self.start.pace {
+            Pace::Timed { first_at, interval } if !self.is_finished => {
+                Some(first_at + interval * self.mixer.get_exchange_count().into())
+            }
+            _ => None,
+        }
     }
 
-    /// Bit `i` is set if link `i` has delivered fewer than `exchange_count` exchanges.
-    pub fn find_silent_links(&self, exchange_count: u8) -> u64 {
-        (0..self.link_count)
-            .filter(|index| self.mixer.get_peer_exchange_count(*index) < exchange_count)
-            .fold(0, |links, index| links | 1 << index)
+    /// A node that is late catches up.
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        while self.poll_timeout().is_some_and(|time| context.now >= time) {
+            self.advance(context);
+        }
     }
 
-    pub fn handle_message(&mut self, link_index: usize, instance_id: u32, message: MixMessage<N>) {
-        if instance_id == self.id {
-            self.mixer.handle_message(link_index, message);
+    /// Runs the next exchange, or finishes once the messages of the last one have had time to arrive.
+    fn advance(&mut self, context: &mut Context) {
+        if self.mixer.get_exchange_count() == self.start.exchange_count {
+            self.is_finished = true;
+            return;
+        }
+        self.mixer.run_exchange(context.rng);
+        self.unsent_links = self.links;
+    }
+
+    pub fn handle_frame(&mut self, link_index: usize, frame: MixFrame<N>) {
+        if frame.instance_id == self.id {
+            self.mixer.handle_message(link_index, frame.message);
+        }
+    }
+
+    pub fn get_urgent_links(&self) -> u64 {
+        match self.start.pace {
+            Pace::PerEpoch => 0,
+            Pace::Timed { .. } => self.unsent_links,
         }
     }
 
@@ -126,8 +184,7 @@ impl<const N: usize> Instance<N> {
         self.unsent_links &= !(1 << link_index);
         is_unsent.then(|| MixFrame {
             instance_id: self.id,
-            body: MixBody::Message(self.mixer.get_message(link_index)),
-            continuity: Continuity::Unknown,
+            message: self.mixer.get_message(link_index),
         })
     }
 }

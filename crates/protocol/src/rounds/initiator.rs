@@ -6,10 +6,9 @@ use super::issuer::{LeaseRequest, TotalKind};
 use super::{Context, Rounds};
 use crate::command::{Command, HeldLease};
 use crate::context::LinkActivity;
-use crate::wire::announcement::{Announcement, Basis, Fallback, Rank, Statement};
+use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
 use crate::wire::lanes::{Gathered, Layout};
 use nexbridge_dispatch::{LaneUnit, Topic};
-use nexbridge_types::manifest::Finish;
 use nexbridge_types::{FleetParameters, GatewaySet, Instant, RoundReport};
 use std::time::Duration;
 
@@ -42,9 +41,8 @@ impl Rounds {
             (self.issuer.latency.get_duration()).max(self.measure_unfinished_time(now, id.rank));
         let latency = self.issuer.latency.limit_latency(duration);
         let stop = context.command.flood.stop;
-        // Under bursts of loss, silence means nothing. With `diffuse`, a stalled site that is taken for lost costs a fallback.
-        let is_silence_suspect =
-            parameters.finish == Finish::Gather && !(context.get_link_sets)().has_loss_bursts;
+        // Under bursts of loss, silence means nothing.
+        let is_silence_suspect = !(context.get_link_sets)().has_loss_bursts;
         let mut statement = Statement {
             layout: Layout::from_level(parameters.get_active_level()),
             topic: Topic::select_for_epoch(id.sequence),
@@ -59,7 +57,7 @@ impl Rounds {
             stop_sequence: stop.is_stopped.then_some(stop.sequence),
             superseded_before: time
                 .and_then(|time| context.command.flood.find_supersession_time(time)),
-            fallback: Default::default(),
+            starts_fast_instance: false,
             duration_ms: duration.as_millis().try_into().unwrap_or(u16::MAX),
             latency_ms: latency.as_millis().try_into().unwrap_or(u16::MAX),
             suspects_loss: (self.silence_found_at.take())
@@ -94,7 +92,7 @@ impl Rounds {
             }
             (None, None) => Basis::None,
         };
-        statement.fallback = self.decide_fallback(context, id.rank, &statement);
+        self.ratio.complete_statement(context, id, &mut statement);
         log::debug!(
             "{:?} {} announces {id}: {statement}",
             self.clock.get_time(now),
@@ -148,29 +146,6 @@ impl Rounds {
         let power = command.flood.get_commanded_power(now).unwrap_or_default();
         if self.issuer.record_command(now, power) && self.election.get_own_rank().is_some() {
             self.hasten_urgent_result(now, parameters);
-        }
-    }
-
-    /// After a loss of sites, new diffused totals take two instances or more. The epochs' leases bridge that time.
-    fn decide_fallback(&self, context: &Context, rank: Rank, statement: &Statement) -> Fallback {
-        let (now, parameters, command) = (context.now, context.parameters, &context.command);
-        let holds_command = (statement.get_lease()).is_some_and(|lease| {
-            (command.flood).has_quorum(now, lease.result.gateways, parameters)
-        });
-        let has_changed_sites = self.issuer.has_changed_sites;
-        // Otherwise the open instance may lack this term's weight, or the sites that had no lease at its start.
-        let is_continuous = (command.get_newest_lease())
-            .is_some_and(|held| held.result_id.rank == rank && held.has_quorum);
-        if parameters.finish != Finish::Diffuse || !holds_command {
-            Fallback::Inactive
-        } else if has_changed_sites && !is_continuous || self.issuer.has_merged {
-            Fallback::Starting
-        } else if (has_changed_sites || command.is_in_fallback(now))
-            && !self.diffusion.is_instance_ending(now)
-        {
-            Fallback::Active
-        } else {
-            Fallback::Inactive
         }
     }
 

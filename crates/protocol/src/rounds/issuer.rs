@@ -70,10 +70,6 @@ pub struct Issuer {
     inherited_at: Instant,
     /// The command at the newest announcement.
     announced_command: Power,
-    /// Whether the newest lease is the first since sites were lost or restarted, or since the command has moved.
-    pub has_changed_sites: bool,
-    /// Whether the newest lease is the first of a merge of components that both have sites.
-    pub has_merged: bool,
 }
 
 impl Issuer {
@@ -234,18 +230,10 @@ impl Issuer {
             .take_if(|_| is_urgent || !self.losses.awaits_return());
         let is_new = pending.is_some();
         self.announced_command = command;
-        let changes_quorum = (pending.as_ref()).is_some_and(|pending| {
-            (self.history.get_newest_lease())
-                .is_none_or(|lease| lease.has_quorum != pending.has_quorum)
-        });
-        self.has_merged = (pending.as_ref().zip(self.history.get_newest_lease()))
-            .is_some_and(|(epoch, lease)| lease.get_site_count() > 0 && is_merge(epoch, lease));
         if is_new {
             self.leased = pending;
             self.losses.mark_leased(now);
         }
-        self.has_changed_sites = changes_quorum
-            || (self.losses).has_end_in(now..=request.renewal_at + timing.get_lead());
         let epoch = self.leased.as_ref()?;
         let is_authorized =
             now < self.renewable_until || epoch.has_quorum && request.hears_majority;

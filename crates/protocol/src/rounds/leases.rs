@@ -241,6 +241,7 @@ impl Rounds {
             is_manifest_current: initiator.is_gateway()
                 && epoch.announcement.statement.manifest_revision <= context.parameters.revision,
             parent: parent_index.map(|index| context.peers[index]),
+            curve_source: result.source,
             ..RoundReport::default()
         };
         let lease = Lease {

@@ -7,7 +7,6 @@ use crate::command::HeldLease;
 use nexbridge_dispatch::{HOLD_COUNT, Hold};
 use nexbridge_types::{Instant, Power};
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 
 #[derive(Default)]
 pub struct Losses {
@@ -161,14 +160,6 @@ impl Losses {
             holds.remove(smallest.unwrap_or_default());
         }
         std::array::from_fn(|index| holds.get(index).copied().unwrap_or_default())
-    }
-
-    /// Whether the sites of a major loss stop between the instants of `period` without having returned.
-    pub fn has_end_in(&self, period: RangeInclusive<Instant>) -> bool {
-        (self.losses.iter()).any(|loss| {
-            let end = loss.leased_at.map(|time| time.max(loss.ended_at));
-            loss.is_major && !loss.has_returned && end.is_some_and(|end| period.contains(&end))
-        })
     }
 
     /// Removes from the holds of `basis` the power of the sites that `epoch` counts again.

@@ -26,7 +26,7 @@ pub use sum_history::{EpochSums, SumHistory, SumRecord};
 
 use crate::context::Context;
 use crate::fleet_clock::{ClockReading, FleetClock, Recency, SavedClock, TimeHint};
-use crate::ratio::{Diffusion, MeanConsensus, Term};
+use crate::ratio::RatioConsensus;
 use crate::wire::announcement::{Announcement, EpochId, EpochResult, Rank};
 use crate::wire::frame::EpochFrame;
 use crate::wire::lanes::{self, DispatchEpoch, Input};
@@ -37,7 +37,6 @@ use leases::{HeardLease, PendingLease};
 use nexbridge_dispatch::{Controller, Offer, OfferRequest};
 use nexbridge_push_sum::gather::GatherMessage;
 use nexbridge_types::battery::RevertWindow;
-use nexbridge_types::manifest::Finish;
 use nexbridge_types::{
     FleetParameters, Instant, Nameplate, NodeId, Power, RoundReport, SUPPORTED_LEVELS, SecretKey,
 };
@@ -74,8 +73,7 @@ pub type EpochTap = Box<dyn FnMut(EpochTapEvent) + Send>;
 pub struct Rounds {
     pub epochs: OpenEpochs,
     pub clock: FleetClock,
-    pub mean: MeanConsensus,
-    pub diffusion: Diffusion,
+    pub ratio: RatioConsensus,
     /// Bounds the powers that a site adds to the sums, while a verdict demands that.
     pub power_cap: Option<Nameplate>,
     /// At a gateway, the sum of the sites' highest ratings.
@@ -117,8 +115,7 @@ impl Rounds {
             id,
             election: Election::new(now, id, parameters.get_epoch_period()),
             clock: FleetClock::new(id),
-            mean: MeanConsensus::default(),
-            diffusion: Diffusion::default(),
+            ratio: RatioConsensus::default(),
             power_cap: None,
             peak_rating: Power::ZERO,
             secret: id.is_gateway().then(|| secret.clone()),
@@ -141,24 +138,7 @@ impl Rounds {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        (self.diffusion.poll_timeout().into_iter()).fold(self.election.poll_timeout(), Instant::min)
-    }
-
-    /// May be called early.
-    pub fn advance_diffusion(&mut self, context: &mut Context) {
-        let is_enabled = context.parameters.finish == Finish::Diffuse;
-        let time = self.clock.get_time(context.now).filter(|_| is_enabled);
-        let term = self.election.get_rank().map(|rank| Term {
-            rank,
-            is_initiator: self.election.get_own_rank() == Some(rank),
-        });
-        self.diffusion.handle_timeout(context, time, term);
-    }
-
-    /// Must follow a pause, and a change of the link indexes.
-    pub fn discard_ratio_instances(&mut self) {
-        self.mean.discard_instance();
-        self.diffusion.discard_instance();
+        (self.ratio.poll_timeout().into_iter()).fold(self.election.poll_timeout(), Instant::min)
     }
 
     /// Returns whether the node is to test each of its links with a request.
@@ -194,7 +174,7 @@ impl Rounds {
     /// Forgets every open epoch, because the rest of the fleet has moved on.
     pub fn handle_pause(&mut self, now: Instant, parameters: &FleetParameters) {
         self.epochs.clear();
-        self.discard_ratio_instances();
+        self.ratio.discard_instances();
         self.pending_leases.clear();
         self.heard_lease = None;
         self.membership_tag = None;
@@ -372,9 +352,6 @@ impl Rounds {
             (context.now, context.parameters, &announcement.statement);
         let is_initiator = self.election.get_own_rank() == Some(id.rank);
         self.get_terms_mut(id.rank).record_epoch(now, id);
-        if id.rank.is_gateway_term() && parameters.finish == Finish::Diffuse {
-            (self.diffusion).handle_fallback(context, statement.fallback, started_at);
-        }
         if self.takeover_id != Some(id) {
             self.receive_lease(context, id, &announcement, started_at);
         }
@@ -427,13 +404,11 @@ impl Rounds {
             controller.allow_counterflow(!has_slow_links);
             controller.set_ramp_delay(self.lateness.get_ramp_delay());
         }
+        self.ratio.handle_epoch_start(context, id);
         let offer = context
             .command
             .build_offer(now, statement.topic, request, parameters);
-        match parameters.finish {
-            Finish::Gather => self.mean.handle_epoch(context, id, &offer),
-            Finish::Diffuse => self.advance_diffusion(context),
-        }
+        let offer = (self.ratio).handle_offer(context, id, (statement, started_at), offer);
         let held = (context.command.get_newest_lease()).filter(|held| now < held.get_end());
         let basis_id = announcement.get_basis_id(id);
         let followed_id =

@@ -72,6 +72,7 @@ impl Site {
         );
         let lease = AnnouncedLease {
             result: EpochResult {
+                source: Default::default(),
                 sequence: sequence - 1,
                 gateways: GatewaySet(1),
                 membership_digest: 0,
@@ -96,7 +97,7 @@ impl Site {
             is_fleet_active: false,
             stop_sequence: None,
             superseded_before: None,
-            fallback: Default::default(),
+            starts_fast_instance: false,
             is_time_provisional: false,
             initiator,
             unit_exponent: unit.exponent,

@@ -7,6 +7,7 @@ use super::record::{decode_value, encode_value};
 use crate::fleet_clock::{TimeHint, TimeSource};
 use bytes::BufMut;
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, LeaseTiming, Topic};
+use nexbridge_types::service::TotalsSource;
 use nexbridge_types::signed::{Signature, is_valid_signature, sign_bytes};
 use nexbridge_types::{
     Encoded, FleetParameters, FleetTime, GatewaySet, Instant, NodeId, SecretKey,
@@ -63,6 +64,8 @@ pub struct EpochResult {
     pub membership_digest: i32,
     /// Whether it counts every site of its epoch's basis.
     pub keeps_basis: bool,
+    /// That of the summed curve. All other totals are gathered.
+    pub source: TotalsSource,
     #[serde(with = "fixed_length_totals")]
     pub totals: FleetTotals,
 }
@@ -78,16 +81,6 @@ pub enum Basis {
         renewed_end: Option<Milliseconds>,
     },
     Lease(AnnouncedLease),
-}
-
-/// With `diffuse`, whether the sites are to follow the announced lease instead of a diffused one.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fallback {
-    #[default]
-    Inactive,
-    Active,
-    /// The lease is the first of its term to hold the command, which also vetoes the open instance.
-    Starting,
 }
 
 /// What an initiator states. No other node changes it.
@@ -110,8 +103,8 @@ pub struct Statement {
     pub stop_sequence: Option<u64>,
     /// A setpoint whose key has been removed has replaced those issued before this. Only a gateway's counts.
     pub superseded_before: Option<FleetTime>,
-    /// Only a gateway's counts.
-    pub fallback: Fallback,
+    /// Whether the sites start an instance of ratio consensus that does not wait for the epochs.
+    pub starts_fast_instance: bool,
     /// Whether a neighbor of the initiator has just fallen silent, so that many other sites may have. Only a gateway's
     /// counts.
     pub suspects_loss: bool,

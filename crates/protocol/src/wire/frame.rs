@@ -68,6 +68,10 @@ pub struct EpochFrame {
     pub message: EpochMessage,
 }
 
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a box would cost an allocation in most datagrams"
+)]
 pub enum Frame<'a> {
     Epoch(EpochFrame),
     Setpoint {

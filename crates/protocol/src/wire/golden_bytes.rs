@@ -4,7 +4,7 @@ use super::announcement::{Announcement, Statement};
 use super::datagram::{Acknowledgement, Header, Kind, LinkHeader, Timestamp};
 use super::frame::{EpochFrame, Frame, SetpointId};
 use super::lanes::{EpochMessage, EpochSum, Layout};
-use super::mix::{Continuity, MixBody, MixFrame};
+use super::mix::MixFrame;
 use super::parameters::LinkParameters;
 use nexbridge_fixtures::{GoldenBytes, OPERATOR_SECRET, build_manifest};
 use nexbridge_push_sum::mixing::MixMessage;
@@ -13,11 +13,10 @@ use nexbridge_types::{Channel, Level, NodeId, Setpoint};
 fn build_mix_frame<const N: usize>() -> MixFrame<N> {
     MixFrame {
         instance_id: 1,
-        body: MixBody::Message(MixMessage::RunningSum {
+        message: MixMessage::RunningSum {
             exchange_count: 2,
             lanes: [3; N],
-        }),
-        continuity: Continuity::stop_at(4),
+        },
     }
 }
 

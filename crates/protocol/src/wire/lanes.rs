@@ -4,6 +4,7 @@ use super::announcement::{EpochResult, Statement};
 use nexbridge_dispatch::{FleetTotals, HOLD_COUNT, LANE_COUNT, LaneUnit, Offer, define_lanes};
 use nexbridge_push_sum::gather::{Gather, GatherMessage, Sum};
 use nexbridge_types::battery::RevertWindow;
+use nexbridge_types::service::TotalsSource;
 use nexbridge_types::{GatewaySet, Level, NodeId, Power, SUPPORTED_LEVELS};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -183,6 +184,7 @@ impl Gathered {
                 gateways: GatewaySet(lanes[GATEWAY_LANE] as u16),
                 membership_digest: lanes[MEMBERSHIP_LANE],
                 keeps_basis: basis_site_count == Some(lanes[BASIS_LANE] as u32),
+                source: TotalsSource::Gather,
                 totals,
             },
             idle_site_count: lanes[IDLE_LANE] as u32,

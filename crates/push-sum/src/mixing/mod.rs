@@ -132,13 +132,6 @@ impl<const N: usize> Mixer<N> {
         from_fn(|lane| link.sent[lane] - link.received[lane])
     }
 
-    /// Whether a running sum is at its limit. Its lane then mixes differently from the others, which
-    /// falsifies their ratios.
-    pub fn is_saturated(&self) -> bool {
-        let limits = self.settings.max_running_sum;
-        (self.links.iter()).any(|link| (0..N).any(|lane| link.sent[lane].abs() == limits[lane]))
-    }
-
     pub fn is_link_reset(&self, link_index: usize) -> bool {
         self.links[link_index].is_reset
     }

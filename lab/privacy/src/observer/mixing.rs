@@ -8,13 +8,16 @@ use nexbridge_dispatch::Offer;
 use nexbridge_dispatch::ratio_lanes::{RatioLane, list_diffused_lanes, list_mean_lanes};
 use nexbridge_protocol::Direction;
 use nexbridge_protocol::ratio::MASK_DEVIATION;
-use nexbridge_protocol::wire::mix::{MixBody, MixFrame};
+use nexbridge_protocol::wire::mix::MixFrame;
 use nexbridge_push_sum::mixing::MixMessage;
 use nexbridge_types::FleetParameters;
 use nexbridge_types::manifest::Finish;
+use std::collections::VecDeque;
 
 /// The exchanges whose shares are features of their own. All later ones form one more feature.
 const EARLY_EXCHANGE_COUNT: usize = 8;
+/// Exceeds the number of instances that overlap.
+const TRACKED_INSTANCE_COUNT: usize = 16;
 /// The knots that follow the balancing power.
 const INNER_KNOT_COUNT: usize = 5;
 
@@ -61,7 +64,7 @@ impl LaneDecoder {
     }
 }
 
-/// The newest running sum of one direction.
+/// The newest running sum of one direction in one instance.
 #[derive(Clone, Copy, Default)]
 struct RunningSum {
     instance_id: u32,
@@ -97,8 +100,8 @@ pub struct MixingObserver {
     decoder: LaneDecoder,
     /// In a control, the peer's level. Its first shares then have no masks.
     pub leaked_level_percent: Option<f64>,
-    /// Of the peer, then of this node.
-    sums: [RunningSum; 2],
+    /// Of the peer, then of this node. The most recently updated is first.
+    sums: [VecDeque<RunningSum>; 2],
     window: [[ShareSums; EARLY_EXCHANGE_COUNT + 1]; 2],
     /// Of this window, then of all windows.
     first_shares: [FirstShares; 2],
@@ -123,28 +126,29 @@ impl MixingObserver {
         frame: &MixFrame<N>,
         mean_percent: f64,
     ) {
-        let MixBody::Message(MixMessage::RunningSum {
+        let MixMessage::RunningSum {
             exchange_count,
             lanes,
-        }) = frame.body
+        } = frame.message
         else {
             return;
         };
         let is_own = direction == Direction::Sent;
-        let newest = &mut self.sums[usize::from(is_own)];
-        let mut previous = *newest;
-        if previous.instance_id != frame.instance_id {
-            previous = RunningSum::default();
-        }
+        let sums = &mut self.sums[usize::from(is_own)];
+        let previous = (sums.iter().find(|sum| sum.instance_id == frame.instance_id))
+            .copied()
+            .unwrap_or_default();
         if exchange_count <= previous.exchange_count {
             return;
         }
         let mass = self.decoder.decode_mass(&lanes);
-        *newest = RunningSum {
+        sums.retain(|sum| sum.instance_id != frame.instance_id);
+        sums.truncate(TRACKED_INSTANCE_COUNT - 1);
+        sums.push_front(RunningSum {
             instance_id: frame.instance_id,
             exchange_count,
             mass,
-        };
+        });
         // After a lost frame, the difference also holds the larger masks of an earlier exchange.
         if exchange_count != previous.exchange_count + 1 {
             return;

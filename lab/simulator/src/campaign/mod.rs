@@ -13,6 +13,7 @@ use nexbridge_scenario::{
     InverterPopulation, Scenario, TimerPopulation, Verdict, assign_timers, check_promises,
     generate_inverters,
 };
+use nexbridge_types::manifest::Finish;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -28,6 +29,8 @@ pub enum Campaign {
     General,
     /// The same with thousands of sites.
     Large,
+    /// The seeds of `General` with `finish = "diffuse"`.
+    Diffuse,
     /// The seeds of `General` with imperfect inverters.
     Inverters,
     /// The seeds of `Inverters` with inexact reversion timers.
@@ -47,7 +50,11 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(1);
     let mut scenario = match campaign {
-        Campaign::General | Campaign::Large | Campaign::Inverters | Campaign::Timers => {
+        Campaign::General
+        | Campaign::Large
+        | Campaign::Diffuse
+        | Campaign::Inverters
+        | Campaign::Timers => {
             let site_counts = match campaign {
                 Campaign::Large => fleet::LARGE_SITE_COUNTS,
                 _ => fleet::SMALL_SITE_COUNTS,
@@ -82,6 +89,9 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
         let vendor = fleet::choose_item(&[Fast, Standard, RampLimited, Slow], rng);
         let population = fleet::choose_item(&[Mixed, Mixed, vendor], rng);
         scenario.inverters = generate_inverters(population, scenario.sites.len(), rng);
+    }
+    if campaign == Campaign::Diffuse {
+        scenario.settings.finish = Finish::Diffuse;
     }
     if campaign == Campaign::Timers {
         assign_timers(

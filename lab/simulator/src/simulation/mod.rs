@@ -132,11 +132,7 @@ impl<'a> Simulation<'a> {
         let fleet = specification.generate_fleet(|_| host_indexes.next().map(encode_address))?;
         let node_manifests = fleet.manifest.build_node_manifests();
         let time_base = TimeBase {
-            origin: Instant(0)
-                + STARTUP_DURATION
-                + slow_startup
-                + settings.get_diffusion_startup()
-                + settings.get_diffusion_warmup(),
+            origin: Instant(0) + STARTUP_DURATION + slow_startup,
         };
         let mut world = World::new(
             fleet.manifest,
