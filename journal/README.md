@@ -23,6 +23,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Refilling the history from the other gateways](history-refill.md)
 - [Summing metered power from readings that are not simultaneous](status-metered-power.md)
 - [A census by echo, with a digest in the steady state](membership-census.md)
+- [Link faults ride on the census](link-faults.md)
 
 ## Consensus and privacy
 

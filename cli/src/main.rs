@@ -9,6 +9,7 @@ mod battery;
 mod demo;
 mod fleet;
 mod history;
+mod mesh;
 mod prices;
 mod privacy;
 mod scenario;
@@ -43,6 +44,8 @@ enum Command {
     Prices(prices::Arguments),
     /// Show commanded and delivered power, the shortfall and unreachable sites
     Status(status::Arguments),
+    /// Show the state of the running mesh's links
+    Mesh(mesh::Arguments),
     /// Export a gateway's history as CSV
     History(history::Arguments),
     /// Attack recorded link traffic and check the privacy bounds
@@ -60,6 +63,7 @@ fn main() -> ExitCode {
         Command::Stop(arguments) => stop::run(arguments),
         Command::Prices(arguments) => prices::run(arguments),
         Command::Status(arguments) => status::run(arguments),
+        Command::Mesh(arguments) => mesh::run(arguments),
         Command::History(arguments) => history::run(arguments),
         Command::Privacy(arguments) => privacy::run(arguments),
     })

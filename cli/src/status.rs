@@ -152,6 +152,10 @@ fn format_status(status: &Status) -> Vec<String> {
                 .map(|capacity_wh| format_quantity(capacity_wh, "Wh")),
         ),
         (
+            "Links",
+            status.mesh.as_ref().map(crate::mesh::format_link_counts),
+        ),
+        (
             "Gateways",
             status.age_s.map(|_| {
                 format!(

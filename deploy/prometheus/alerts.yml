@@ -32,6 +32,20 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the capacity is unreachable."
 
+      - alert: NexbridgeLinksDead
+        expr: max by (job) (nexbridge_dead_links / nexbridge_links and nexbridge_holds_command == 1) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the links between reachable nodes are dead. Run `nexbridge mesh status`."
+
+      - alert: NexbridgeSinglePointOfFailure
+        expr: max by (job) (nexbridge_cut_points and nexbridge_holds_command == 1) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} sites are the only path to others. Run `nexbridge mesh status`."
+
       - alert: NexbridgeCapacityOutOfService
         expr: >-
           max by (job) (nexbridge_out_of_service_capacity_joules / nexbridge_capacity_joules

@@ -37,6 +37,9 @@ tests:
       - { series: 'nexbridge_shortfall_persistent{job="nexbridge",instance="g0"}', values: 1x10 }
       - { series: 'nexbridge_capacity_joules{job="nexbridge",instance="g0"}', values: 100x10 }
       - { series: 'nexbridge_unreachable_capacity_joules{job="nexbridge",instance="g0"}', values: 6x10 }
+      - { series: 'nexbridge_links{job="nexbridge",instance="g0"}', values: 62x10 }
+      - { series: 'nexbridge_dead_links{job="nexbridge",instance="g0"}', values: 9x10 }
+      - { series: 'nexbridge_cut_points{job="nexbridge",instance="g0"}', values: 1x10 }
       - { series: 'nexbridge_settlement_lag_intervals{job="nexbridge",instance="g0"}', values: 3x10 }
       - { series: 'nexbridge_setpoint_requests_total{job="nexbridge",outcome="forbidden"}', values: 0+1x10 }
     promql_expr_test:
@@ -45,6 +48,8 @@ tests:
         exp_samples:
           - { labels: '{alertname="NexbridgeShortfall"}', value: 1 }
           - { labels: '{alertname="NexbridgeCapacityUnreachable"}', value: 1 }
+          - { labels: '{alertname="NexbridgeLinksDead"}', value: 1 }
+          - { labels: '{alertname="NexbridgeSinglePointOfFailure"}', value: 1 }
           - { labels: '{alertname="NexbridgeSettlementDelayed"}', value: 1 }
           - { labels: '{alertname="NexbridgeSetpointsForbidden"}', value: 1 }
 

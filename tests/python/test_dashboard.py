@@ -122,7 +122,7 @@ def test_lost_gateways_and_sites_are_shown_and_the_chart_outlasts_a_restart(
 
         fleet.run_command("fleet down")
         expect_state(page, "critical", "No connection to the gateway")
-        expect(page.locator(".stale-note")).to_have_text([re.compile("^Stale")] * 5)
+        expect(page.locator(".stale-note")).to_have_text([re.compile("^Stale")] * 6)
         assert not re.search(
             r"\d", page.inner_text("header") + page.inner_text(".tiles")
         )
@@ -267,5 +267,37 @@ def test_outage_of_ten_minutes_is_a_band_in_the_chart_of_a_day_on_a_phone(
         for band in bands.all():
             box = band.bounding_box()
             assert box is not None and box["width"] >= 4 and box["height"] > 200
-        expect(page.locator(".legend")).to_contain_text("No figures")
+        expect(page.locator("#power .legend")).to_contain_text("No figures")
         assert_fits_phone(page)
+
+
+def test_mesh_shows_its_figures_and_draws_the_weak_sites(
+    page: Page, tmp_path: Path
+) -> None:
+    def add_weak_sites(route: Route) -> None:
+        mesh = route.fetch().json()
+        states = ["working", "degraded", "dead", "dead", "unreachable"]
+        links = [
+            {"peer": str(99_990 + index), "state": state}
+            for index, state in enumerate(states)
+        ]
+        mesh["weak_site_count"] = 40
+        mesh["weak_sites"] = [
+            {"site_id": site_id, "dependent_site_count": 2 - site_id, "links": links}
+            for site_id in range(3)
+        ]
+        route.fulfill(json=mesh)
+
+    with run_fleet(tmp_path) as fleet:
+        page.goto(fleet.url)
+        expect(page.locator("#mesh-summary")).to_contain_text(
+            re.compile("Dead links: 0 of [1-9].*Cut points: 0.*Weak sites: 0")
+        )
+        page.route("**/v1/mesh*", add_weak_sites)
+        expect(page.locator("#weak-sites figcaption")).to_have_text(
+            ["Site 0, only path of 2", "Site 1, only path of 1", "Site 2"]
+        )
+        expect(page.locator("#mesh-summary")).to_contain_text("first 3 of 40")
+        expect(page.locator("#weak-sites line.dead")).to_have_count(6)
+        assert_fits_phone(page)
+        page.unroute_all(behavior="wait")

@@ -10,6 +10,7 @@ mod integrity;
 mod journey;
 mod ledger;
 mod lifecycle;
+mod mesh;
 mod owner;
 mod pool;
 mod prices;

@@ -3,6 +3,7 @@
 
 mod error_response;
 mod host;
+pub mod mesh;
 pub mod quantity;
 pub mod releases;
 pub mod settlement;
@@ -300,6 +301,9 @@ pub struct Status {
     pub grid_meter_w: Option<i64>,
     /// The audits that this gateway has finished since its start.
     pub audit_count: u64,
+    /// The state of the links. Null until the gateway has listed the sites.
+    #[serde(default)]
+    pub mesh: Option<mesh::MeshSummary>,
     /// The sites and links that audits have cut off, oldest first.
     pub exclusions: Vec<Exclusion>,
 }
@@ -390,6 +394,8 @@ pub enum EventKind {
     ShortfallStarted,
     ShortfallGrew,
     ShortfallEnded,
+    LinksDead,
+    LinksRestored,
     SitesUnreachable,
     SitesOfflineForMaintenance,
     SitesDrained,

@@ -266,6 +266,17 @@ impl GatewayClient {
             .block_on(self.endpoints[gateway_index].fetch_json("v1/outages"))
     }
 
+    /// Lists at most `limit` links and as many sites.
+    pub fn fetch_mesh(
+        &self,
+        gateway_index: usize,
+        limit: usize,
+    ) -> Result<nexbridge_api::mesh::MeshStatus, ClientError> {
+        let path = format!("v1/mesh?limit={limit}");
+        self.runtime
+            .block_on(self.endpoints[gateway_index].fetch_json(&path))
+    }
+
     pub fn fetch_releases(
         &self,
         gateway_index: usize,

@@ -14,7 +14,7 @@ const MARGIN = { left: 70, right: 12, top: 12, bottom: 24 };
  * @param {string} name
  * @param {Record<string, string | number>} attributes
  */
-function createShape(name, attributes, text = "") {
+export function createShape(name, attributes, text = "") {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", name);
   for (const [key, value] of Object.entries(attributes)) shape.setAttribute(key, String(value));
   shape.textContent = text;

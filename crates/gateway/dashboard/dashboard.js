@@ -1,5 +1,6 @@
 import { drawChart } from "./chart.js";
 import { formatQuantity, formatTime } from "./format.js";
+import { MAX_DRAWN_SITE_COUNT, showMesh } from "./mesh.js";
 import { getElement, pollResource } from "./poll.js";
 import { showStatus } from "./status.js";
 
@@ -103,6 +104,12 @@ pollResource({
   getPeriodMs: () => 2_000,
   handleBody: showOutages,
   handleStale: () => (getElement("#outage-note").textContent = ""),
+});
+pollResource({
+  selector: "#mesh",
+  getPath: () => `v1/mesh?limit=${MAX_DRAWN_SITE_COUNT}`,
+  getPeriodMs: () => 2_000,
+  handleBody: showMesh,
 });
 pollResource({
   selector: "#event-list",

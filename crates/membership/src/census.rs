@@ -4,6 +4,7 @@
 //! request, if it has another parent, or with the result of its subtree. A link therefore
 //! carries one message each way.
 
+use crate::link_monitor::LinkFault;
 use crate::message::{Body, Entry, PAGE_ENTRY_COUNT, Page, Query, Summary};
 use nexbridge_types::{Instant, NodeId};
 use std::collections::{BTreeSet, VecDeque};
@@ -14,6 +15,8 @@ pub(super) const CENSUS_TIMEOUT: Duration = Duration::from_secs(30);
 /// Deducted from the time to live on each hop, so that a late request cannot circulate forever.
 const HOP_COST: Duration = Duration::from_millis(50);
 const MAX_ENTRY_COUNT: usize = 1 << 20;
+/// It keeps a reply within the backlog of a link. Only the links to over 20,000 unreachable sites exceed it.
+const MAX_LINK_FAULT_COUNT: usize = 1 << 17;
 /// 2^32 divided by the golden ratio, which spreads successive ids evenly.
 const FIBONACCI_HASH_FACTOR: u32 = 0x9e37_79b9;
 
@@ -32,6 +35,7 @@ pub(super) struct Census {
     pub pending_peers: BTreeSet<NodeId>,
     pub summary: Summary,
     pub entries: Vec<Entry>,
+    pub link_faults: Vec<LinkFault>,
 }
 
 impl Census {
@@ -41,6 +45,7 @@ impl Census {
         parent: Option<NodeId>,
         summary: Summary,
         entries: Vec<Entry>,
+        link_faults: Vec<LinkFault>,
     ) -> Self {
         Self {
             query,
@@ -51,6 +56,7 @@ impl Census {
             pending_peers: BTreeSet::new(),
             summary,
             entries,
+            link_faults,
         }
     }
 
@@ -92,7 +98,11 @@ impl Census {
 
     pub fn handle_request(&mut self, peer: NodeId, outbox: &mut Outbox) {
         if Some(peer) != self.parent && !self.requested_peers.contains(&peer) {
-            self.send_page(peer, &[], Some(Summary::default()), outbox);
+            let page = Page {
+                summary: Some(Summary::default()),
+                ..Page::default()
+            };
+            self.send_page(peer, page, outbox);
         }
         self.stop_waiting_for(peer, outbox);
     }
@@ -102,6 +112,8 @@ impl Census {
             return;
         }
         self.entries.extend(page.entries);
+        self.link_faults.extend(page.link_faults);
+        self.link_faults.truncate(MAX_LINK_FAULT_COUNT);
         if let Some(summary) = page.summary {
             self.summary.merge(&summary);
             self.stop_waiting_for(peer, outbox);
@@ -125,31 +137,26 @@ impl Census {
         let Some(parent) = self.parent.filter(|_| self.is_finished()) else {
             return;
         };
-        let mut pages = self.entries.chunks(PAGE_ENTRY_COUNT);
-        let last_page = pages.next_back().unwrap_or_default();
-        for page in pages {
-            self.send_page(parent, page, None, outbox);
+        let (mut entries, mut link_faults) = (&self.entries[..], &self.link_faults[..]);
+        loop {
+            let entry_count = entries.len().min(PAGE_ENTRY_COUNT);
+            let fault_count = link_faults.len().min(PAGE_ENTRY_COUNT - entry_count);
+            let is_last = (entry_count, fault_count) == (entries.len(), link_faults.len());
+            let page = Page {
+                entries: entries[..entry_count].to_vec(),
+                link_faults: link_faults[..fault_count].to_vec(),
+                summary: is_last.then_some(self.summary),
+            };
+            self.send_page(parent, page, outbox);
+            if is_last {
+                return;
+            }
+            (entries, link_faults) = (&entries[entry_count..], &link_faults[fault_count..]);
         }
-        self.send_page(parent, last_page, Some(self.summary), outbox);
     }
 
-    fn send_page(
-        &self,
-        peer: NodeId,
-        entries: &[Entry],
-        summary: Option<Summary>,
-        outbox: &mut Outbox,
-    ) {
-        let page = Page {
-            entries: entries.to_vec(),
-            summary,
-        };
-        outbox.push_back((
-            peer,
-            Body::Reply {
-                query: self.query,
-                page,
-            },
-        ));
+    fn send_page(&self, peer: NodeId, page: Page, outbox: &mut Outbox) {
+        let query = self.query;
+        outbox.push_back((peer, Body::Reply { query, page }));
     }
 }

@@ -1,6 +1,7 @@
 //! A gateway's schedule of censuses, and the check of their results.
 
 use crate::census::Census;
+use crate::link_monitor::LinkFault;
 use crate::message::{Query, SiteReport, SiteState, Summary};
 use nexbridge_types::{Energy, FleetParameters, FleetTime, Instant, NodeId, Power, RoundReport};
 use std::collections::BTreeMap;
@@ -29,6 +30,8 @@ pub struct CensusResult {
     pub sites: Option<BTreeMap<NodeId, SiteReport>>,
     /// When the totals first differed from the previous list. `None` for the first list.
     pub changed_at: Option<FleetTime>,
+    /// What the reachable nodes report of their links.
+    pub link_faults: Vec<LinkFault>,
 }
 
 /// Receives the results on the node's thread, so it must not block.
@@ -178,6 +181,7 @@ impl Collector {
                 summary,
                 sites: Some(BTreeMap::new()),
                 changed_at: None,
+                link_faults: Vec::new(),
             });
         }
     }
@@ -189,6 +193,7 @@ impl Collector {
             summary,
             sites: None,
             changed_at: None,
+            link_faults: std::mem::take(&mut census.link_faults),
         };
         if census.query.is_listing {
             let mut sites = BTreeMap::new();

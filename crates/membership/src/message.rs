@@ -1,9 +1,10 @@
 //! The messages of the membership channel, encoded with postcard.
 
+use crate::link_monitor::LinkFault;
 use nexbridge_types::{FleetTime, LevelRange, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// An entry takes at most 22 bytes, so a page and its header fit `MAX_RELIABLE_MESSAGE_LENGTH`.
+/// An entry or a link fault takes at most 22 bytes, so a page and its header fit `MAX_RELIABLE_MESSAGE_LENGTH`.
 pub(super) const PAGE_ENTRY_COUNT: usize = 1 << 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -182,6 +183,7 @@ pub(super) struct Query {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Page {
     pub entries: Vec<Entry>,
+    pub link_faults: Vec<LinkFault>,
     /// Present on the last page only.
     pub summary: Option<Summary>,
 }

@@ -2,13 +2,15 @@
 
 use crate::census::{CENSUS_TIMEOUT, Census, Outbox};
 use crate::collector::{CensusHandler, Collector};
+use crate::link_monitor::LinkMonitor;
 use crate::message::{
     Body, Message, Query, SiteDetails, SiteReport, SiteState, SoftwareVersion, Summary,
 };
 use crate::site_state::SiteStateTracker;
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::{
-    Channel, FleetParameters, Instant, NodeId, RoundReport, Service, ServiceEvent, ServiceOutput,
+    Channel, FleetParameters, Instant, NodeId, NodeManifest, RoundReport, Service, ServiceEvent,
+    ServiceOutput,
 };
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -95,6 +97,7 @@ pub struct MembershipService {
     has_read_battery: bool,
     /// The neighbors whose link has been up at least once.
     neighbors: BTreeMap<NodeId, Neighbor>,
+    links: LinkMonitor,
     /// By gateway index.
     censuses: BTreeMap<u8, Census>,
     collector: Option<Box<Collector>>,
@@ -111,6 +114,7 @@ impl MembershipService {
             state: SiteStateTracker::default(),
             has_read_battery: false,
             neighbors: BTreeMap::new(),
+            links: LinkMonitor::default(),
             censuses: BTreeMap::new(),
             collector: None,
             outbox: Outbox::new(),
@@ -134,6 +138,16 @@ impl MembershipService {
             ))),
             ..Self::new(NodeId::from_gateway_index(gateway_index))
         }
+    }
+
+    /// Reports the faults of the links in `manifest`, and then those of each `ManifestChanged`.
+    pub fn with_links(mut self, now: Instant, manifest: &NodeManifest) -> Self {
+        self.monitor_links(now, manifest);
+        self
+    }
+
+    fn monitor_links(&mut self, now: Instant, manifest: &NodeManifest) {
+        (self.links).set_peers(now, manifest.neighbors.iter().map(|member| member.id));
     }
 
     pub fn get_state_handle(&self) -> SiteStateHandle {
@@ -198,7 +212,15 @@ impl MembershipService {
             };
             Some((*peer, SiteReport { since_s, ..report }))
         }));
-        let mut census = Census::new(query, now + time_to_live, parent, summary, entries);
+        let link_faults = self.links.list_faults(now, self.id);
+        let mut census = Census::new(
+            query,
+            now + time_to_live,
+            parent,
+            summary,
+            entries,
+            link_faults,
+        );
         let peers = (self.neighbors.iter())
             .filter_map(|(peer, neighbor)| (!neighbor.is_lost(now)).then_some(*peer));
         census.start(now, self.id, peers, &mut self.outbox);
@@ -240,6 +262,7 @@ impl MembershipService {
     fn handle_link_up(&mut self, peer: NodeId, is_new_session: bool) {
         let neighbor = self.neighbors.entry(peer).or_default();
         neighbor.down_since = None;
+        self.links.handle_link_up(peer, is_new_session);
         if is_new_session {
             neighbor.offline_state = None;
             for census in self.censuses.values_mut() {
@@ -287,6 +310,7 @@ impl Service for MembershipService {
                 is_new_session,
             } => self.handle_link_up(*peer, *is_new_session),
             ServiceEvent::LinkDown { peer } => {
+                self.links.handle_link_down(now, *peer);
                 self.neighbors
                     .entry(*peer)
                     .or_default()
@@ -306,6 +330,7 @@ impl Service for MembershipService {
                     .handle_poll(reading.is_some() && !is_meter_frozen);
             }
             ServiceEvent::ManifestChanged(manifest) => {
+                self.monitor_links(now, manifest);
                 self.neighbors
                     .retain(|peer, _| manifest.neighbors.iter().any(|member| member.id == *peer));
                 if let Some(collector) = &mut self.collector {

@@ -478,3 +478,31 @@ fn known_issue_battery_change_waits_for_the_periodic_census() {
         );
     }
 }
+
+#[test]
+fn every_census_lists_the_links_that_stay_down() {
+    let mut mesh = Mesh::new(100, 2);
+    let mut manifest = nexbridge_fixtures::build_manifest(100);
+    manifest.parameters = mesh.parameters.clone();
+    for (&id, node) in &mut mesh.nodes {
+        manifest.links = node.peers.iter().map(|peer| (id, *peer)).collect();
+        let event =
+            ServiceEvent::ManifestChanged(Box::new(manifest.build_node_manifest(id).unwrap()));
+        node.service.handle_event(mesh.now, &event);
+    }
+    for id in Vec::from_iter(mesh.nodes.keys().copied()) {
+        mesh.set_side(id, Some(0));
+    }
+    let list_reported_links = |mesh: &Mesh| {
+        let results = mesh.results[1].lock().unwrap();
+        let faults = results.last().unwrap().link_faults.iter();
+        BTreeSet::from_iter(faults.map(|fault| (fault.reporter, fault.peer)))
+    };
+    mesh.set_side(NodeId(50), None);
+    mesh.advance_time(45_000);
+    let expected = (mesh.nodes[&NodeId(50)].peers.iter()).map(|peer| (*peer, NodeId(50)));
+    assert_eq!(list_reported_links(&mesh), expected.collect());
+    mesh.set_side(NodeId(50), Some(0));
+    mesh.advance_time(10_000);
+    assert_eq!(list_reported_links(&mesh), BTreeSet::new());
+}

@@ -95,7 +95,8 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         handle.submit(|node, _| node.set_plaintext_tap(tap))?;
     }
 
-    let (observer, membership) = (OwnerService::default(), MembershipService::new(id));
+    let observer = OwnerService::default();
+    let membership = MembershipService::new(id).with_links(read_clock(), &manifest);
     let site_state = membership.get_state_handle();
     runtime.add_service(Box::new(ManifestService::new(
         manifest_store,

@@ -107,7 +107,8 @@ impl Process {
                         manifest.parameters.clone(),
                         ClearingTimes::new(&manifest.parameters).census_delay,
                         handler,
-                    ),
+                    )
+                    .with_links(local_now, manifest),
                 )
             }
             None => {
@@ -122,7 +123,7 @@ impl Process {
                 );
                 (
                     Role::Site(Box::new(settlement)),
-                    MembershipService::new(manifest.member.id),
+                    MembershipService::new(manifest.member.id).with_links(local_now, manifest),
                 )
             }
         };

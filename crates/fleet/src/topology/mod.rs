@@ -6,10 +6,12 @@ pub(crate) mod entry_sites;
 pub(crate) mod graph;
 pub mod mesh;
 mod placement;
+mod resilience;
 
 pub use diameter::Diameter;
 pub(crate) use diameter::estimate_diameter;
 pub use placement::assign_hosts;
+pub use resilience::Resilience;
 
 use anyhow::Result;
 use editor::MeshEditor;

@@ -6,7 +6,7 @@ use axum::routing::get;
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 /// Path, content type and content.
-const ASSETS: [(&str, &str, &str); 7] = [
+const ASSETS: &[(&str, &str, &str)] = &[
     ("/", "text/html", include_str!("../../dashboard/index.html")),
     (
         "/dashboard.css",
@@ -29,6 +29,11 @@ const ASSETS: [(&str, &str, &str); 7] = [
         include_str!("../../dashboard/format.js"),
     ),
     (
+        "/mesh.js",
+        "text/javascript",
+        include_str!("../../dashboard/mesh.js"),
+    ),
+    (
         "/poll.js",
         "text/javascript",
         include_str!("../../dashboard/poll.js"),
@@ -42,8 +47,8 @@ const ASSETS: [(&str, &str, &str); 7] = [
 
 pub(super) fn build_dashboard_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
     ASSETS
-        .into_iter()
-        .fold(Router::new(), |router, (path, content_type, content)| {
+        .iter()
+        .fold(Router::new(), |router, &(path, content_type, content)| {
             let headers = [
                 (header::CONTENT_TYPE, content_type),
                 (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),

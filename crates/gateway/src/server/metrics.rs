@@ -272,6 +272,36 @@ fn list_gauges(
             from_energy(status.out_of_service_capacity_wh),
         ),
         (
+            "links",
+            "Links between reachable nodes",
+            status.mesh.map(|mesh| mesh.link_count.into()),
+        ),
+        (
+            "dead_links",
+            "Links between reachable nodes that have been down for 10 s",
+            status.mesh.map(|mesh| mesh.dead_link_count.into()),
+        ),
+        (
+            "degraded_links",
+            "Working links that have failed 4 times within 5 minutes",
+            status.mesh.map(|mesh| mesh.degraded_link_count.into()),
+        ),
+        (
+            "single_link_sites",
+            "Reachable sites with only one usable link",
+            status.mesh.map(|mesh| mesh.single_link_site_count.into()),
+        ),
+        (
+            "cut_points",
+            "Sites whose failure would cut others off from all gateways",
+            status.mesh.map(|mesh| mesh.cut_point_count.into()),
+        ),
+        (
+            "depth_hops",
+            "Hops from the nearest gateway to the farthest site",
+            status.mesh.map(|mesh| mesh.depth.into()),
+        ),
+        (
             "gateways",
             "Gateways in the manifest",
             Some(status.gateway_count.into()),

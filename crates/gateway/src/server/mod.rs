@@ -9,6 +9,7 @@ mod golden_bytes;
 mod grid_meter;
 mod history;
 mod listener;
+mod mesh;
 mod metrics;
 mod monitor;
 mod routes;
@@ -128,6 +129,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         view: Mutex::new(view),
         recent_commands: Mutex::default(),
         counters: Mutex::default(),
+        mesh: mesh::MeshMonitor::new(),
         node: runtime.get_handle(),
         stop: runtime.get_stop_handle(),
         certificate: listener.certificate.clone(),
@@ -151,12 +153,10 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         handle.wake()
     })));
     let census_delay = ClearingTimes::new(&parameters).census_delay;
-    runtime.add_service(Box::new(MembershipService::with_collector(
-        gateway_index,
-        parameters,
-        census_delay,
-        handle_census,
-    )));
+    runtime.add_service(Box::new(
+        MembershipService::with_collector(gateway_index, parameters, census_delay, handle_census)
+            .with_links(read_clock(), &manifest),
+    ));
 
     state.storage.write_url(&listener.url)?;
     log::info!(
@@ -180,6 +180,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         http_runtime.spawn(monitor::monitor_certificate(state.clone(), certificate));
     }
     http_runtime.spawn(monitor::monitor_fleet(state.clone()));
+    http_runtime.spawn(mesh::monitor_mesh(state.clone()));
     http_runtime.spawn(listener.serve(state.clone()));
     std::thread::scope(|scope| {
         scope.spawn(|| writer.process_requests(storage_queue));

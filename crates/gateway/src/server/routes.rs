@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response, Sse, sse};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use futures_util::{Stream, StreamExt, stream};
+use nexbridge_api::mesh::MeshStatus;
 use nexbridge_api::releases::ReleaseList;
 use nexbridge_api::{ErrorResponse, ManifestReceipt, OutageList, Refusal, RefusalCode, Status};
 use nexbridge_fleet::update::MAX_UPDATE_LENGTH;
@@ -40,6 +41,7 @@ pub(super) type SharedState = State<Arc<GatewayState>>;
         get_status,
         get_outages,
         get_releases,
+        get_mesh,
         stream_events,
         history::routes::get_power_history,
         history::routes::get_event_history,
@@ -67,6 +69,7 @@ pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Ro
         .route("/v1/stop/release", post(commands::submit_release))
         .route("/v1/status", get(get_status))
         .route("/v1/outages", get(get_outages))
+        .route("/v1/mesh", get(get_mesh))
         .route("/v1/releases", get(get_releases))
         .route("/v1/events", get(stream_events))
         .route("/v1/power/history", get(history::routes::get_power_history))
@@ -120,23 +123,39 @@ async fn get_status(State(state): SharedState) -> Json<Status> {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct OutageParameters {
-    /// The number of outages to list; all by default.
+struct ListParameters {
+    /// The most entries of each list; all by default.
     limit: Option<usize>,
 }
 
 /// List the sites that are unreachable, drained or without a working battery
-#[utoipa::path(get, path = "/v1/outages", params(OutageParameters), responses(
+#[utoipa::path(get, path = "/v1/outages", params(ListParameters), responses(
     (status = 200, description = "The newest list", body = OutageList),
     (status = 400, description = "Invalid parameter", body = Refusal),
 ))]
 async fn get_outages(
     State(state): SharedState,
-    query: Result<Query<OutageParameters>, QueryRejection>,
+    query: Result<Query<ListParameters>, QueryRejection>,
 ) -> Result<Response, ErrorResponse> {
     let limit = query?.limit.unwrap_or(usize::MAX);
     run_blocking(state, JobClass::OutageList, move |state| {
         Ok(state.lock_view().build_outage_list(read_clock(), limit))
+    })
+    .await
+}
+
+/// Get the faulty links, and the sites that one more fault would cut off
+#[utoipa::path(get, path = "/v1/mesh", params(ListParameters), responses(
+    (status = 200, description = "The newest figures", body = MeshStatus),
+    (status = 400, description = "Invalid parameter", body = Refusal),
+))]
+async fn get_mesh(
+    State(state): SharedState,
+    query: Result<Query<ListParameters>, QueryRejection>,
+) -> Result<Response, ErrorResponse> {
+    let limit = query?.limit.unwrap_or(usize::MAX);
+    run_blocking(state, JobClass::OutageList, move |state| {
+        Ok(state.mesh.get_status(limit))
     })
     .await
 }

@@ -3,11 +3,13 @@
 use super::blocking::ThreadQuotas;
 use super::commands::RecentCommands;
 use super::history::{HistoryReader, Record};
+use super::mesh::MeshMonitor;
 use super::metrics::{ProcessHealth, RequestMetrics};
 use super::settlement::PoolHandle;
 use super::storage::Storage;
 use super::tls::Certificate;
 use crate::view::FleetView;
+use crate::view::mesh::find_mesh_alarm;
 use nexbridge_api::quantity::format_time;
 use nexbridge_api::{Alarm, Event, EventKind, Refusal, RefusalCode, Severity, Status};
 use nexbridge_fleet::update::ManifestStore;
@@ -47,6 +49,7 @@ pub(super) struct GatewayState {
     pub view: Mutex<FleetView>,
     pub recent_commands: Mutex<RecentCommands>,
     pub counters: Mutex<Counters>,
+    pub mesh: MeshMonitor,
     pub node: RuntimeHandle,
     pub stop: StopHandle,
     pub certificate: Option<Arc<Certificate>>,
@@ -121,6 +124,10 @@ impl GatewayState {
         let mut status = self.lock_view().build_status(read_clock());
         let unstored_since = Instant(self.unstored_since_us.load(Ordering::Relaxed));
         status.history_lag_s = (read_clock() - unstored_since).as_secs_f64();
+        status.mesh = self.mesh.get_status(0).summary;
+        status
+            .alarms
+            .extend(status.mesh.as_ref().and_then(find_mesh_alarm));
         status.alarms.extend(self.find_certificate_alarm());
         let settlement = self.pool.get_status();
         if settlement.is_stalled {
@@ -208,7 +215,9 @@ impl GatewayState {
         drop(self.storage_requests.try_send(StorageRequest::SaveState));
     }
 
-    pub fn handle_census(self: &Arc<Self>, result: CensusResult) {
+    pub fn handle_census(self: &Arc<Self>, mut result: CensusResult) {
+        let gateways = self.lock_view().get_reachable_gateways();
+        self.mesh.handle_census(&mut result, gateways);
         let (interval, saved_site_count) = (result.interval, result.summary.saved_site_count);
         let manifest = self
             .manifests

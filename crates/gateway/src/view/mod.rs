@@ -5,6 +5,7 @@ mod coarse_power;
 mod commands;
 mod events;
 mod integrity;
+pub(crate) mod mesh;
 mod releases;
 mod request;
 mod roster;
@@ -26,8 +27,8 @@ use nexbridge_membership::CensusResult;
 use nexbridge_protocol::Node;
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{
-    FleetParameters, FleetTime, Instant, Manifest, NodeId, NodeManifest, Power, RoundReport,
-    ServiceEvent, Setpoint,
+    FleetParameters, FleetTime, GatewaySet, Instant, Manifest, NodeId, NodeManifest, Power,
+    RoundReport, ServiceEvent, Setpoint,
 };
 use roster::Roster;
 use shortfall::MeasuredCommand;
@@ -240,6 +241,12 @@ impl FleetView {
         });
         self.roster.confirm_list(self.get_fleet_time(now));
         events
+    }
+
+    /// Those of the newest round, and this one.
+    pub fn get_reachable_gateways(&self) -> GatewaySet {
+        let own_bit = self.id.get_gateway_index().map_or(0, |index| 1 << index);
+        GatewaySet(own_bit | (self.round.as_ref()).map_or(0, |round| round.report.gateways.0))
     }
 
     pub fn list_unreachable_sites(&self) -> Vec<NodeId> {

@@ -131,6 +131,7 @@ impl FleetView {
             history_lag_s: 0.0,
             grid_meter_w: None,
             audit_count: 0,
+            mesh: None,
             exclusions: Vec::new(),
         };
         status.alarms = list_alarms(&status);

@@ -147,13 +147,15 @@ impl<A: Adversary> Testbed<A> {
                 rng.random(),
                 STEP,
             ));
-            services.push(Box::new(MembershipService::new(manifest.member.id)));
+            services.push(Box::new(
+                MembershipService::new(manifest.member.id).with_links(self.now, manifest),
+            ));
         } else {
             let parameters = manifest.parameters.clone();
             let delay = ClearingTimes::new(&parameters).census_delay;
             let membership =
                 MembershipService::with_collector(0, parameters, delay, Box::new(drop));
-            services.push(Box::new(membership));
+            services.push(Box::new(membership.with_links(self.now, manifest)));
             let (id, store) = (manifest.member.id, MemoryStore::default());
             let pool = Pool::new(
                 self.now,

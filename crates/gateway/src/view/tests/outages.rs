@@ -63,6 +63,7 @@ fn deliver_census(view: &mut FleetView, time_s: u64, state: SiteState, since_s: 
         },
         sites: Some((0..).map(NodeId).zip(reports).collect()),
         changed_at: None,
+        link_faults: Vec::new(),
     };
     view.handle_census(Instant(time_s * 1_000_000), result, &build_manifest(4));
     deliver_round(view, time_s, state)

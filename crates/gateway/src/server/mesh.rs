@@ -1,0 +1,71 @@
+//! Analyzes the links of each census off the node's thread.
+
+use super::blocking::JobClass;
+use super::state::GatewayState;
+use crate::view::mesh::{LiveMesh, MeshSurvey};
+use anyhow::Result;
+use nexbridge_api::mesh::MeshStatus;
+use nexbridge_membership::CensusResult;
+use nexbridge_node::read_clock;
+use nexbridge_types::{GatewaySet, Instant};
+use std::sync::Arc;
+use tokio::sync::watch;
+
+pub(super) struct MeshMonitor {
+    survey: watch::Sender<MeshSurvey>,
+    /// With the time of its analysis.
+    mesh: watch::Sender<(Arc<LiveMesh>, Instant)>,
+}
+
+impl MeshMonitor {
+    pub fn new() -> Self {
+        Self {
+            survey: watch::Sender::default(),
+            mesh: watch::Sender::default(),
+        }
+    }
+
+    pub fn handle_census(&self, result: &mut CensusResult, reachable_gateways: GatewaySet) {
+        self.survey.send_modify(|survey| {
+            survey.reachable_gateways = reachable_gateways;
+            survey.link_faults = std::mem::take(&mut result.link_faults);
+            if let Some(sites) = &result.sites {
+                let reachable = sites.iter().filter(|(_, site)| site.state.is_reachable());
+                survey.reachable_sites = reachable.map(|(id, _)| *id).collect();
+            }
+        });
+    }
+
+    /// Lists at most `limit` links and as many sites.
+    pub fn get_status(&self, limit: usize) -> MeshStatus {
+        let (mesh, analyzed_at) = self.mesh.borrow().clone();
+        let age_ms = (read_clock() - analyzed_at).as_millis();
+        mesh.get_status(age_ms as f64 / 1e3, limit)
+    }
+}
+
+/// Call it before the first census. A census that ends during an analysis replaces any other that waits.
+pub(super) fn monitor_mesh(state: Arc<GatewayState>) -> impl Future<Output = ()> {
+    let mut surveys = state.mesh.survey.subscribe();
+    async move {
+        while surveys.changed().await.is_ok() {
+            let (job_state, survey) = (state.clone(), surveys.borrow_and_update().clone());
+            let job = move || analyze_survey(&job_state, &survey);
+            if let Err(error) = state.thread_quotas.run_job(JobClass::OutageList, job).await {
+                log::warn!("cannot analyze the mesh: {error:#}");
+            }
+        }
+    }
+}
+
+fn analyze_survey(state: &GatewayState, survey: &MeshSurvey) -> Result<()> {
+    let manifest = (state.manifests.get_manifest()).expect("a gateway has the full manifest");
+    let time_ms = state.build_status().fleet_time_ms;
+    let previous = state.mesh.mesh.borrow().0.clone();
+    let (mesh, events) = previous.apply_survey(&manifest.links, survey, time_ms)?;
+    state.mesh.mesh.send_replace((Arc::new(mesh), read_clock()));
+    events
+        .into_iter()
+        .for_each(|event| state.record_event(event));
+    Ok(())
+}
