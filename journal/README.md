@@ -77,6 +77,8 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [A Raft log that distrusts its own disk](gateway-log.md)
 - [The gateways' store under a burst of receipts](gateway-store.md)
 - [Bulk links for settlement's traffic between gateways](bulk-links.md)
+- [One signature per batch of acknowledgements, and one rule for signatures](batch-certificates.md)
+- [Inlets and backlog notices](inlets.md)
 - [Spreading a clearing over the time that P3 allows](spread-clearing.md)
 - [The CPU cost of an interval](settlement-cost.md)
 - [The close: what a missing or lying member does to the others](settlement-close.md)

@@ -33,6 +33,9 @@ pub struct Arguments {
     /// With --settlement, use intervals of 45 and 60 s instead of 10 and 20 s, so that clearings take longer
     #[arg(long, requires = "settlement")]
     long_intervals: bool,
+    /// With --settlement, give the fleets inlets, as large ones have
+    #[arg(long, requires = "settlement", conflicts_with = "long_intervals")]
+    inlets: bool,
     /// With --random-faults, draw fleets of 2,500 to 4,000 sites
     #[arg(long, requires = "random_faults", conflicts_with = "settlement")]
     large_fleets: bool,
@@ -75,6 +78,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     configure_threads(arguments.threads.map(usize::from))?;
     let campaign = if arguments.long_intervals {
         Campaign::LongSettlement
+    } else if arguments.inlets {
+        Campaign::Inlets
     } else if arguments.settlement {
         Campaign::Settlement
     } else if arguments.inexact_timers {

@@ -1,6 +1,6 @@
 //! Builds the first revision of a manifest. No I/O and no randomness.
 
-use crate::topology::entry_sites::add_entry_sites;
+use crate::topology::entry_sites::{add_entry_sites, enable_inlets};
 use crate::topology::graph::Graph;
 use crate::topology::list_link_peers;
 use crate::validate::{update_totals, validate_manifest};
@@ -23,6 +23,8 @@ pub struct FleetSettings {
     pub throughput_price_micros_per_kwh: i64,
     pub finish: Finish,
     pub epoch_period_ms: u32,
+    /// For tests. With 0, only a large fleet has inlets.
+    pub sites_per_inlet: u32,
 }
 
 impl FleetSettings {
@@ -37,6 +39,7 @@ impl FleetSettings {
             throughput_price_micros_per_kwh: 30_000,
             finish: Finish::default(),
             epoch_period_ms: DEFAULT_EPOCH_PERIOD_MS,
+            sites_per_inlet: 0,
         }
     }
 }
@@ -73,6 +76,8 @@ pub fn build_manifest(
         protocol_level: nexbridge_types::SUPPORTED_LEVELS.highest,
         ..FleetParameters::default()
     };
+    parameters.inlets.site_spacing = settings.sites_per_inlet;
+    enable_inlets(&mut parameters.inlets, members.len());
     update_totals(&mut parameters, &members, &links);
     let manifest = Manifest {
         parameters,

@@ -3,6 +3,7 @@
 use crate::activation::check_next_level;
 use crate::build::attach_gateways;
 use crate::topology::editor::MeshEditor;
+use crate::topology::entry_sites::enable_inlets;
 use crate::topology::graph::Graph;
 use crate::topology::list_link_peers;
 use crate::validate::{update_totals, validate_manifest};
@@ -178,6 +179,7 @@ impl Change {
             "the manifest has version 1; run `nexbridge fleet upgrade` first"
         );
         record_member_changes(old, &mut new);
+        enable_inlets(&mut new.parameters.inlets, new.members.len());
         update_totals(&mut new.parameters, &new.members, &new.links);
         validate_manifest(&new).context("the change would make the manifest invalid")?;
         Ok(new)

@@ -22,7 +22,10 @@ pub(crate) fn update_totals(parameters: &mut FleetParameters, members: &[Member]
     let nameplates = || members.iter().map(|member| member.nameplate);
     parameters.gateways = members.iter().map(|member| member.id).collect();
     let gateways = members.iter().filter(|member| member.id.is_gateway());
-    parameters.gateway_keys = gateways.map(|member| member.keys.signing).collect();
+    parameters.gateway_keys = gateways.clone().map(|member| member.keys.signing).collect();
+    let has_inlets = parameters.inlets.site_spacing > 0;
+    let reachable = gateways.filter(|member| has_inlets && member.address.is_some());
+    parameters.inlets.gateways = reachable.cloned().collect();
     parameters.site_count = members
         .iter()
         .filter(|member| !member.id.is_gateway())

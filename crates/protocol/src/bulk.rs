@@ -1,6 +1,6 @@
-//! A second link between two nodes, for bulk data. It shares only their addresses with the mesh's link.
+//! A link for settlement's bulk data, from a gateway to another or to an inlet. It shares only the addresses with the mesh's links.
 //!
-//! Each of its datagrams is [`BULK_DATAGRAM_TAG`] and a datagram of the mesh's format under other keys. The
+//! Each of its datagrams is [`BULK_DATAGRAM_TAG`] and a datagram of the mesh's format under other keys. At a gateway, the
 //! kernel sorts them into a socket of their own by that byte, so they need no other port and never wait
 //! for dispatch's thread, or it for them. See `journal/bulk-links.md`.
 
@@ -9,7 +9,7 @@ use crate::wire::datagram::{COUNTER_LENGTH, HEADER_LENGTH, Header, Kind, LinkHea
 use crate::wire::frame::{Frame, MESSAGE_OVERHEAD};
 use crate::wire::stream::SEGMENT_OVERHEAD;
 use crate::wire::{DatagramError, MAX_DATAGRAM_LENGTH};
-use nexbridge_types::service::MAX_MESSAGE_LENGTH;
+use nexbridge_types::service::{MAX_MESSAGE_LENGTH, MAX_RELIABLE_BACKLOG};
 use nexbridge_types::{
     Channel, Instant, Level, Member, NodeId, NodeManifest, SUPPORTED_LEVELS, SecretKey,
     ServiceEvent,
@@ -27,20 +27,50 @@ const MAX_PLAINTEXT_LENGTH: usize =
     MAX_BULK_DATAGRAM_LENGTH - 1 - HEADER_LENGTH - COUNTER_LENGTH - TAG_LENGTH;
 const MAX_FRAMES_LENGTH: usize = MAX_PLAINTEXT_LENGTH - LinkHeader::LENGTH;
 
+/// What depends on whether an end of the link is a site.
+struct Profile {
+    stream_limits: StreamLimits,
+    /// An idle link tests its peer at this period.
+    probe_period: Duration,
+    /// The segments of this period share an acknowledgement.
+    acknowledgement_period: Duration,
+    /// Replaces that of a mesh link.
+    min_retry_margin: Option<Duration>,
+}
+
 /// The window carries 40 MB/s at a round trip of 50 ms. The span's bitmap fits a datagram.
-const STREAM_LIMITS: StreamLimits = StreamLimits {
-    max_segment_length: MAX_FRAMES_LENGTH - SEGMENT_OVERHEAD,
-    max_backlog_length: 64 << 20,
-    max_window: 2_048,
-    max_sequence_span: 8_192,
+const GATEWAY_PROFILE: Profile = Profile {
+    stream_limits: StreamLimits {
+        max_segment_length: MAX_FRAMES_LENGTH - SEGMENT_OVERHEAD,
+        max_backlog_length: 64 << 20,
+        max_window: 2_048,
+        max_sequence_span: 8_192,
+    },
+    probe_period: Duration::from_millis(250),
+    acknowledgement_period: Duration::from_millis(2),
+    min_retry_margin: None,
+};
+/// A gateway has a thousand of these links, so a stall of it must not make them all repeat, fail and reconnect.
+/// The window carries 0.7 MB/s at a round trip of 50 ms.
+const INLET_PROFILE: Profile = Profile {
+    stream_limits: StreamLimits {
+        max_segment_length: MAX_FRAMES_LENGTH - SEGMENT_OVERHEAD,
+        max_backlog_length: MAX_RELIABLE_BACKLOG,
+        max_window: 32,
+        max_sequence_span: 128,
+    },
+    probe_period: Duration::from_secs(1),
+    acknowledgement_period: Duration::from_millis(20),
+    min_retry_margin: Some(Duration::from_millis(400)),
+};
+/// The gateway's end of that link. Only the inlet must notice a failure soon.
+const COLLECTOR_PROFILE: Profile = Profile {
+    probe_period: Duration::from_secs(30),
+    ..INLET_PROFILE
 };
 /// Relays have small queues, and run dispatch.
 const MAX_RELAYED_WINDOW: usize = 256;
 const MAX_OUTBOX_LENGTH: usize = 1_024;
-/// An idle link tests its peer at this period.
-const PROBE_PERIOD: Duration = Duration::from_millis(250);
-/// The segments of this period share an acknowledgement.
-const ACKNOWLEDGEMENT_PERIOD: Duration = Duration::from_millis(2);
 /// Segments are paced, so that no window arrives at a socket's buffer at once. This much time's may leave together.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(2);
 /// Stands for the address of a peer that only connects outward, which a relay can still reach.
@@ -55,6 +85,7 @@ pub fn find_bulk_sender(datagram: &[u8]) -> Option<NodeId> {
 /// It gives the `LinkUp`, `LinkDown` and `Message` events of a mesh link, with the same guarantees.
 pub struct BulkLink {
     identity: Identity,
+    profile: &'static Profile,
     link: Link,
     stream: Stream,
     /// Unreliable messages.
@@ -74,9 +105,17 @@ pub struct BulkLink {
     events: VecDeque<ServiceEvent>,
 }
 
-fn build_link(now: Instant, identity: &Identity, peer: &Member, rng: &mut impl Rng) -> Link {
+fn build_link(
+    now: Instant,
+    (identity, profile): (&Identity, &Profile),
+    peer: &Member,
+    rng: &mut impl Rng,
+) -> Link {
     let mut link = Link::new(now, identity, assign_address(peer), rng);
     link.extend_replay_window();
+    if let Some(margin) = profile.min_retry_margin {
+        link.liveness.min_retry_margin = margin;
+    }
     link
 }
 
@@ -95,17 +134,35 @@ impl BulkLink {
         peer: &Member,
         rng: &mut impl Rng,
     ) -> Self {
+        let link_secret = secret.derive_link_secret();
+        Self::with_link_secret(now, (manifest, link_secret), peer, rng)
+    }
+
+    pub(crate) fn with_link_secret(
+        now: Instant,
+        (manifest, link_secret): (&NodeManifest, [u8; 32]),
+        peer: &Member,
+        rng: &mut impl Rng,
+    ) -> Self {
         // No handshake of a mesh link is valid here, or the other way round.
         let digest = blake3::derive_key("nexbridge v4 bulk link", &manifest.parameters.fleet_id);
         let identity = Identity {
             id: manifest.member.id,
             fleet_id: std::array::from_fn(|index| digest[index]),
-            link_secret: secret.derive_link_secret(),
+            link_secret,
+        };
+        let profile = if !identity.id.is_gateway() {
+            &INLET_PROFILE
+        } else if peer.id.is_gateway() {
+            &GATEWAY_PROFILE
+        } else {
+            &COLLECTOR_PROFILE
         };
         Self {
-            link: build_link(now, &identity, peer, rng),
+            link: build_link(now, (&identity, profile), peer, rng),
             identity,
-            stream: Stream::with_limits(Channel::Settlement, STREAM_LIMITS),
+            profile,
+            stream: Stream::with_limits(Channel::Settlement, profile.stream_limits),
             outbox: VecDeque::new(),
             address: peer.address.unwrap_or(UNKNOWN_ADDRESS),
             is_relayed: false,
@@ -133,6 +190,14 @@ impl BulkLink {
             self.replace_link(now, rng);
         }
         self.update_link_state(now);
+    }
+
+    pub fn get_peer_id(&self) -> NodeId {
+        self.link.peer.id
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.is_up
     }
 
     /// Tells whether other nodes carry the datagrams from now on. The session continues.
@@ -206,7 +271,7 @@ impl BulkLink {
                 (self.events).push_back(ServiceEvent::Message { peer, payload });
             }
             Frame::Segment(segment) if segment.channel == self.stream.channel => {
-                (self.acknowledgement_at).get_or_insert(now + ACKNOWLEDGEMENT_PERIOD);
+                (self.acknowledgement_at).get_or_insert(now + self.profile.acknowledgement_period);
                 for payload in self.stream.handle_segment(segment)? {
                     (self.events).push_back(ServiceEvent::Message { peer, payload });
                 }
@@ -227,7 +292,7 @@ impl BulkLink {
     /// Does nothing before [`Self::poll_timeout`].
     pub fn handle_timeout(&mut self, now: Instant, rng: &mut impl Rng) {
         if now >= self.probe_at {
-            self.probe_at = now + PROBE_PERIOD;
+            self.probe_at = now + self.profile.probe_period;
             self.link.liveness.request_reply();
         }
         if self.link.handle_timeout(now, &self.identity, rng) {
@@ -317,19 +382,19 @@ impl BulkLink {
         (self.stream).reset_window(if self.is_relayed {
             MAX_RELAYED_WINDOW
         } else {
-            STREAM_LIMITS.max_window
+            self.profile.stream_limits.max_window
         });
     }
 
     /// Starts a new session at both ends.
     pub fn replace_link(&mut self, now: Instant, rng: &mut impl Rng) {
-        self.link = build_link(now, &self.identity, &self.link.peer, rng);
+        self.link = build_link(now, (&self.identity, self.profile), &self.link.peer, rng);
         self.start_session();
         self.update_link_state(now);
     }
 
     fn start_session(&mut self) {
-        self.stream = Stream::with_limits(self.stream.channel, STREAM_LIMITS);
+        self.stream = Stream::with_limits(self.stream.channel, self.profile.stream_limits);
         self.reset_window();
         self.is_new_session = true;
     }

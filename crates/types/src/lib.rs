@@ -2,6 +2,7 @@
 
 pub mod battery;
 mod encoded;
+pub mod inlets;
 pub mod inverter;
 pub mod keys;
 pub mod level;

@@ -1,5 +1,6 @@
 //! The signed description of a fleet, and the constant-size excerpt that one node needs.
 
+use crate::inlets::Inlets;
 use crate::keys::SignerKey;
 use crate::signed::Signable;
 use crate::{
@@ -68,6 +69,7 @@ pub struct FleetParameters {
     pub epoch_period_ms: u32,
     /// It only rises. A node whose release does not support it is *outdated*.
     pub protocol_level: Level,
+    pub inlets: Inlets,
 }
 
 pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 500;

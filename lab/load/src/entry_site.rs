@@ -1,60 +1,39 @@
-//! An entry site that relays for its virtual sites.
+//! An entry site with the production node, which takes part in dispatch.
 
-use crate::report::Save;
-use crate::virtual_site::VirtualSite;
+use crate::inlet::Floods;
+use crate::relay::{RelayService, receive_datagram};
 use anyhow::Result;
 use nexbridge_node::{read_clock, read_wall_clock};
 use nexbridge_protocol::{ClockReading, MAX_DATAGRAM_LENGTH, Node};
-use nexbridge_settlement::transport::{Event, Uplink};
 use nexbridge_types::{
-    Channel, Instant, NodeId, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
+    Channel, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use std::collections::BTreeSet;
-use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, UdpSocket};
-use std::sync::mpsc::Sender;
+use std::io;
+use std::net::UdpSocket;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-/// The relay knows a virtual site by this number plus its index. No generated site has such an id.
-const FIRST_ALIAS: u32 = 1 << 30;
 const CLOCK_READING_PERIOD: Duration = Duration::from_secs(1);
-/// A socket rejects a timeout of zero.
-const MIN_READ_TIMEOUT: Duration = Duration::from_micros(100);
 
 struct EntryService {
-    id: NodeId,
-    uplink: Uplink,
-    sites: Vec<VirtualSite>,
-    /// Each with the index of its site. An outdated one only causes a needless poll.
-    timers: BTreeSet<(Instant, usize)>,
-    is_started: bool,
-    saves: Sender<Save>,
+    relay: RelayService,
+    floods: Arc<Mutex<Floods>>,
 }
 
 /// The thread runs until the process exits.
 pub fn spawn_entry_site(
     (manifest, secret): (NodeManifest, &SecretKey),
-    listen: SocketAddr,
-    sites: Vec<VirtualSite>,
-    saves: Sender<Save>,
+    socket: UdpSocket,
+    relay: RelayService,
+    floods: Arc<Mutex<Floods>>,
 ) -> Result<()> {
-    let mut uplink = Uplink::new(&manifest, rand::random());
-    uplink.set_history(Instant::default(), None, &[]);
-    let service = EntryService {
-        id: manifest.member.id,
-        uplink,
-        sites,
-        timers: BTreeSet::new(),
-        is_started: false,
-        saves,
-    };
+    let id = manifest.member.id;
     let node = Node::new(read_clock(), manifest, secret, StdRng::from_os_rng())?;
-    let socket = UdpSocket::bind(listen)?;
     std::thread::spawn(move || {
-        if let Err(error) = run_node(node, service, &socket) {
-            eprintln!("the entry site at {listen} has failed: {error}");
+        if let Err(error) = run_node(node, EntryService { relay, floods }, &socket) {
+            eprintln!("entry site {id} has failed: {error}");
         }
     });
     Ok(())
@@ -85,86 +64,39 @@ fn run_node(mut node: Node, mut service: EntryService, socket: &UdpSocket) -> io
         }
         let deadline = (service.poll_timeout().into_iter())
             .fold(node.poll_timeout().min(next_clock_reading_at), Instant::min);
-        socket.set_read_timeout(Some((deadline - read_clock()).max(MIN_READ_TIMEOUT)))?;
-        match socket.recv_from(&mut buffer) {
+        if let Some((length, source)) = receive_datagram(socket, deadline, &mut buffer)? {
             // The node counts a dropped datagram.
-            Ok((length, source)) => {
-                _ = node.handle_datagram(read_clock(), source, &buffer[..length])
-            }
-            Err(error)
-                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
-            Err(error) => return Err(error),
+            _ = node.handle_datagram(read_clock(), source, &buffer[..length]);
         }
-    }
-}
-
-impl EntryService {
-    /// Passes the site's requests to the relay.
-    fn poll_site(&mut self, now: Instant, index: usize) {
-        let site = &mut self.sites[index];
-        if let Some(save) = site.advance(now) {
-            // The receiver is gone only while the process exits.
-            let _ = self.saves.send(save);
-        }
-        let peer = NodeId(FIRST_ALIAS + index as u32);
-        while let Some(payload) = site.poll_payload(now) {
-            (self.uplink).handle_event(now, &ServiceEvent::Message { peer, payload });
-        }
-        (self.timers).extend(site.poll_timeout().map(|time| (time, index)));
-    }
-
-    fn poll_all_sites(&mut self, now: Instant) {
-        (0..self.sites.len()).for_each(|index| self.poll_site(now, index));
     }
 }
 
 impl Service for EntryService {
     fn get_channel(&self) -> Option<Channel> {
-        Some(Channel::Settlement)
+        self.relay.get_channel()
     }
 
     fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
-        self.uplink.handle_event(now, event);
-        if matches!(event, ServiceEvent::Round(report) if report.holds_command) && !self.is_started
-        {
-            self.is_started = true;
-            self.sites.iter_mut().for_each(|site| site.start(now));
-            self.poll_all_sites(now);
+        let previous_interval = self.relay.get_newest_interval();
+        self.relay.handle_event(now, event);
+        let interval = self.relay.get_newest_interval();
+        let mut floods = self.floods.lock().expect("no holder of the lock panics");
+        match event {
+            ServiceEvent::Round(report) => floods.report = Some((now, *report)),
+            ServiceEvent::Message { payload, .. }
+                if interval > previous_interval.max(floods.interval) =>
+            {
+                (floods.interval, floods.header) = (interval, Some((now, payload.clone())));
+            }
+            _ => {}
         }
     }
 
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
-        self.uplink.take_unstored_replicas();
-        self.uplink.handle_stored_replicas();
-        while let Some(event) = self.uplink.poll_event() {
-            if let Event::Header(header) = event {
-                (self.sites.iter_mut()).for_each(|site| site.handle_header(now, &header.value));
-                self.poll_all_sites(now);
-            }
-        }
-        while let Some(&(time, index)) = self.timers.first()
-            && time <= now
-        {
-            self.timers.pop_first();
-            self.poll_site(now, index);
-        }
-        loop {
-            match self.uplink.poll_output(now)? {
-                ServiceOutput::SendReliable { peer, payload }
-                    if !peer.is_gateway() && peer.0 >= FIRST_ALIAS =>
-                {
-                    let index = (peer.0 - FIRST_ALIAS) as usize;
-                    let peer = self.id;
-                    self.sites[index].handle_event(now, &ServiceEvent::Message { peer, payload });
-                    self.poll_site(now, index);
-                }
-                output => return Some(output),
-            }
-        }
+        self.relay.poll_output(now)
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        let site_timeout = self.timers.first().map(|(time, _)| *time);
-        (site_timeout.into_iter().chain(self.uplink.poll_timeout())).min()
+        self.relay.poll_timeout()
     }
 }

@@ -2,6 +2,8 @@
 
 use crate::Arguments;
 use crate::entry_site::spawn_entry_site;
+use crate::inlet::spawn_inlet;
+use crate::relay::RelayService;
 use crate::report::{GatewayUsage, Save};
 use crate::virtual_site::VirtualSite;
 use anyhow::{Context, Result};
@@ -19,8 +21,9 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 
 const EMULATOR_THREAD_COUNT: usize = 2;
@@ -102,11 +105,18 @@ impl Fleet {
         }
 
         let (save_sender, save_receiver) = channel();
-        for (manifest, sites) in build_entry_sites(&generated) {
+        let floods = Arc::default();
+        for (manifest, sites) in build_relays(&generated) {
             let id = manifest.member.id;
             let secret = &generated.secrets[get_index(id)];
-            let listen = get_listen_address(id);
-            spawn_entry_site((manifest, secret), listen, sites, save_sender.clone())?;
+            let listen: SocketAddr = get_listen_address(id);
+            let service = RelayService::new(&manifest, sites, save_sender.clone());
+            let socket = UdpSocket::bind(listen)?;
+            if manifest.find_inlet_gateway().is_some() {
+                spawn_inlet((&manifest, secret), socket, service, Arc::clone(&floods));
+            } else {
+                spawn_entry_site((manifest, secret), socket, service, Arc::clone(&floods))?;
+            }
         }
         let fleet = Self {
             schedule: Schedule::new(&generated.manifest.parameters),
@@ -151,12 +161,12 @@ fn list_entry_indexes(manifest: &Manifest, excerpts: &[NodeManifest]) -> Vec<Vec
     gateways.map(list_indexes).collect()
 }
 
-/// Returns the manifest of each entry site, and the sites for which it is the nearest one.
-fn build_entry_sites(fleet: &GeneratedFleet) -> Vec<(NodeManifest, Vec<VirtualSite>)> {
+/// Returns the manifest of each entry site and inlet, with the sites that it relays for. Only a fleet without inlets uses the former.
+fn build_relays(fleet: &GeneratedFleet) -> Vec<(NodeManifest, Vec<VirtualSite>)> {
     let manifest = &fleet.manifest;
     let excerpts = manifest.build_node_manifests();
     let entry_indexes = list_entry_indexes(manifest, &excerpts);
-    let mut entry_sites = BTreeMap::new();
+    let mut relays = BTreeMap::new();
     for indexes in &entry_indexes {
         for (rank, &index) in indexes.iter().enumerate() {
             // A link to an entry site of each other gateway replaces the paths through the omitted sites.
@@ -167,18 +177,27 @@ fn build_entry_sites(fleet: &GeneratedFleet) -> Vec<(NodeManifest, Vec<VirtualSi
             (excerpt.neighbors).extend(peers.map(|peer| manifest.members[*peer].clone()));
             excerpt.neighbors.sort_by_key(|member| member.id);
             excerpt.neighbors.dedup_by_key(|member| member.id);
-            entry_sites.insert(index, (excerpt, Vec::new()));
+            relays.insert(index, (excerpt, Vec::new()));
         }
     }
-    // A breadth-first search from all entry sites.
-    let mut queue = VecDeque::from_iter(entry_sites.keys().map(|index| (*index, *index)));
+    let inlet_indexes =
+        (0..excerpts.len()).filter(|index| excerpts[*index].find_inlet_gateway().is_some());
+    let mut relay_indexes = Vec::from_iter(inlet_indexes);
+    for &index in &relay_indexes {
+        relays.insert(index, (excerpts[index].clone(), Vec::new()));
+    }
+    if relay_indexes.is_empty() {
+        relay_indexes.extend(relays.keys());
+    }
+    // A breadth-first search from all relays.
+    let mut queue = VecDeque::from_iter(relay_indexes.into_iter().map(|index| (index, index)));
     let mut is_visited = vec![false; excerpts.len()];
     while let Some((index, entry_index)) = queue.pop_front() {
         let excerpt = &excerpts[index];
         if excerpt.member.id.is_gateway() || std::mem::replace(&mut is_visited[index], true) {
             continue;
         }
-        let (entry, sites) = (entry_sites.get_mut(&entry_index)).expect("it is an entry site");
+        let (entry, sites) = (relays.get_mut(&entry_index)).expect("it is a relay");
         sites.push(VirtualSite::new(
             excerpt,
             fleet.secrets[index].clone(),
@@ -188,5 +207,5 @@ fn build_entry_sites(fleet: &GeneratedFleet) -> Vec<(NodeManifest, Vec<VirtualSi
         let indexes = neighbors.filter_map(|neighbor| manifest.find_member_index(neighbor.id));
         queue.extend(indexes.map(|index| (index, entry_index)));
     }
-    entry_sites.into_values().collect()
+    relays.into_values().collect()
 }

@@ -1,11 +1,13 @@
 //! Measures how fast real gateways save the receipts of a fleet that does not fit one machine.
 //!
 //! The gateways are `nexbridged` processes. Their entry sites are threads with the production node
-//! and relay. Every site of the manifest is a [`virtual_site::VirtualSite`] behind its nearest entry site.
-//! The hops behind the entry sites, the clearing and the sites' disks are omitted. `docs/scale.md` has the results.
+//! and relay. Every site of the manifest is a [`virtual_site::VirtualSite`] behind its nearest inlet, or entry site.
+//! The hops behind those, the clearing and the sites' disks are omitted. `docs/scale.md` has the results.
 
 mod entry_site;
 mod fleet;
+mod inlet;
+mod relay;
 mod report;
 mod virtual_site;
 

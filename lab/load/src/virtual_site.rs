@@ -44,10 +44,11 @@ pub struct VirtualSite {
 
 impl VirtualSite {
     pub fn new(manifest: &NodeManifest, secret: SecretKey, entry_site: &Member) -> Self {
-        let uplink_manifest = NodeManifest {
+        let mut uplink_manifest = NodeManifest {
             neighbors: vec![entry_site.clone()],
             ..manifest.clone()
         };
+        uplink_manifest.parameters.inlets = Default::default();
         let mut uplink = Uplink::new(&uplink_manifest, rand::random());
         let (now, peer) = (Instant::default(), entry_site.id);
         let link_up = ServiceEvent::LinkUp {

@@ -206,6 +206,7 @@ pub fn build_specification(
         settings: FleetSettings {
             settlement_interval_s: scenario.settings.settlement_interval_s,
             period_interval_count: scenario.settings.period_interval_count,
+            sites_per_inlet: scenario.settings.sites_per_inlet,
             finish: scenario.settings.finish,
             epoch_period_ms: scenario.settings.epoch_period_ms,
             ..FleetSettings::new(FleetTime((origin_unix_s * 1e3).round() as u64))

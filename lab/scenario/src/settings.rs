@@ -22,6 +22,8 @@ pub struct Settings {
     pub settlement_interval_s: u32,
     /// Intervals per settlement period. The default is a calendar month.
     pub period_interval_count: Option<NonZeroU32>,
+    /// Gives a fleet of any size inlets. With 0, only a large one has them.
+    pub sites_per_inlet: u32,
     /// Length of a loss burst on one direction of a link. With 0, losses are independent.
     pub loss_burst_s: f64,
     pub duplicate_percent: f64,
@@ -46,6 +48,7 @@ impl Default for Settings {
             jitter_ms: 10.0,
             settlement_interval_s: 300,
             period_interval_count: None,
+            sites_per_inlet: 0,
             loss_burst_s: 0.0,
             duplicate_percent: 0.0,
             reorder_percent: 0.0,

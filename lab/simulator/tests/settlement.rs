@@ -212,6 +212,15 @@ fn quick_seeds_with_long_intervals_keep_every_guarantee() {
     assert_eq!(summary.unwrap().failed_seed_count, 0);
 }
 
+#[test]
+fn quick_seeds_with_inlets_keep_every_guarantee() {
+    let summary = run_campaign(Campaign::Inlets, 0..=9, |seed, failures| {
+        println!("seed {seed}: {failures:#?}");
+        Ok(())
+    });
+    assert_eq!(summary.unwrap().failed_seed_count, 0);
+}
+
 /// Two disks are lost 11.7 s after an interval's end.
 #[test]
 fn disk_loss_late_in_the_filing_window_keeps_every_guarantee() {

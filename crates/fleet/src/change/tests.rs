@@ -143,7 +143,9 @@ fn update_length_does_not_depend_on_the_site_count() {
             .unwrap()
             .len()
     };
-    assert!(measure_length(4000) < measure_length(200) + 32);
+    assert!(measure_length(2_000) < measure_length(200) + 32);
+    // The parameters of a fleet with inlets list the gateways.
+    assert!(measure_length(10_000) < measure_length(2_500) + 32);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Selects the sites to which each gateway links. See `journal/setpoint-flood.md`.
 
 use super::graph::{Graph, UNREACHABLE};
+use nexbridge_types::inlets::Inlets;
 use rayon::prelude::*;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -12,6 +13,8 @@ const MAX_REDUNDANT_ENTRY_SITE_COUNT: usize = 16;
 const SITES_PER_ENTRY_SITE: usize = 50;
 /// With 15 other gateways, this leaves a gateway within the 64 links that a node may have.
 const MAX_ENTRY_SITE_COUNT: usize = 48;
+/// The busiest inlet of 100,000 sites then relays under 100 kB per interval. See `journal/inlets.md`.
+const SITES_PER_INLET: u32 = 32;
 /// The number of candidates times the number of sites, which bounds the time of the joint selection.
 const MAX_SEARCH_STEP_COUNT: usize = 16 << 20;
 /// Keeps the sum of the sites' costs within `u128`.
@@ -23,6 +26,13 @@ fn compute_entry_site_count(site_count: usize) -> usize {
         .clamp(MIN_ENTRY_SITE_COUNT, MAX_REDUNDANT_ENTRY_SITE_COUNT)
         .max(site_count / SITES_PER_ENTRY_SITE)
         .min(MAX_ENTRY_SITE_COUNT)
+}
+
+/// Gives a fleet inlets, for good, once its entry sites have stopped growing with it.
+pub(crate) fn enable_inlets(inlets: &mut Inlets, member_count: usize) {
+    if inlets.site_spacing == 0 && member_count > MAX_ENTRY_SITE_COUNT * SITES_PER_ENTRY_SITE {
+        inlets.site_spacing = SITES_PER_INLET;
+    }
 }
 
 /// Completes `entry_sites`, which has the vertices of each gateway.

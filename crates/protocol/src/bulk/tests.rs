@@ -123,7 +123,7 @@ fn link_carries_20_megabytes_a_second_despite_loss_and_reordering() {
     println!("{:?}, {} datagrams", pair.now - start, pair.datagram_count);
     let expected = Vec::from_iter((0..MESSAGE_COUNT).map(|byte| format!("1000000 x {byte}")));
     assert_eq!(events, expected);
-    let segment_count = 60_000_000 / STREAM_LIMITS.max_segment_length;
+    let segment_count = 60_000_000 / GATEWAY_PROFILE.stream_limits.max_segment_length;
     assert!(pair.datagram_count < segment_count * 11 / 10);
 }
 

@@ -52,6 +52,8 @@ pub enum Wait {
 }
 
 pub struct Liveness {
+    /// The least excess of the reply timeout over the round trip.
+    pub min_retry_margin: Duration,
     is_up: bool,
     /// When the link last went down.
     down_at: Instant,
@@ -81,6 +83,7 @@ pub struct Liveness {
 impl Liveness {
     pub fn new(now: Instant) -> Self {
         Self {
+            min_retry_margin: MIN_RETRY_MARGIN,
             is_up: false,
             down_at: now,
             has_timed_out: false,
@@ -126,7 +129,7 @@ impl Liveness {
 
     /// The time within which a reply is expected.
     pub fn get_reply_timeout(&self) -> Duration {
-        (self.round_trip + (self.round_trip_deviation * 4).max(MIN_RETRY_MARGIN))
+        (self.round_trip + (self.round_trip_deviation * 4).max(self.min_retry_margin))
             .min(MAX_RETRY_INTERVAL)
     }
 

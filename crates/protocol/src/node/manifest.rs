@@ -34,6 +34,7 @@ impl Node {
         } else {
             self.rebuild_links(now);
         }
+        self.update_inlet_link(now);
         self.handle_level_change(now, old.parameters.protocol_level);
         self.events
             .push_back((None, ServiceEvent::ManifestChanged(manifest)));

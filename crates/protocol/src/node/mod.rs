@@ -1,6 +1,7 @@
 //! One site or gateway: its state, its timers and its local inputs.
 
 mod delivery;
+mod inlet;
 mod integrity;
 mod levels;
 mod manifest;
@@ -15,6 +16,7 @@ mod transmit;
 pub use integrity::FrameFilter;
 pub use transmit::Transmit;
 
+use crate::bulk::BulkLink;
 use crate::command::Command;
 use crate::context::Context;
 use crate::link::{Identity, Link, Liveness};
@@ -66,6 +68,7 @@ pub struct Node {
     neighbors: Vec<Neighbor>,
     peers: Vec<NodeId>,
     up_links: Vec<bool>,
+    inlet_link: Option<Box<BulkLink>>,
     sealed_messages: sealed::SealedMessages,
     rounds: Rounds,
     command: Command,
@@ -114,6 +117,7 @@ impl Node {
             neighbors: Vec::new(),
             peers: Vec::new(),
             up_links: Vec::new(),
+            inlet_link: None,
             sealed_messages: Default::default(),
             rounds: Rounds::new(now, id, secret, &manifest.parameters),
             command: Command::new(
@@ -138,6 +142,7 @@ impl Node {
             controller.set_status_noise(StatusNoise::from_secret(secret));
         }
         node.rebuild_links(now);
+        node.update_inlet_link(now);
         Ok(node)
     }
 
@@ -304,6 +309,7 @@ impl Node {
                 self.repeat_awaited_frames(now, link_index);
             }
         }
+        self.handle_inlet_timeout(now);
         if self.rounds.poll_probe(now) {
             for neighbor in &mut self.neighbors {
                 neighbor.link.liveness.request_reply();
@@ -322,6 +328,7 @@ impl Node {
         let link_timeouts = self.link_timeouts.iter().copied();
         link_timeouts
             .chain(self.command.poll_timeout())
+            .chain(self.inlet_link.as_ref().map(|link| link.poll_timeout()))
             .fold(self.rounds.poll_timeout(), Instant::min)
     }
 

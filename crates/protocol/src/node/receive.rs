@@ -36,6 +36,9 @@ impl Node {
         source: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), DatagramError> {
+        if self.is_inlet_datagram(datagram) {
+            return self.receive_inlet_datagram(now, source, datagram);
+        }
         let header = Header::decode(&mut &*datagram).map_err(|error| match error {
             DatagramError::Incompatible { sender, .. } if !self.peers.contains(&sender) => {
                 DatagramError::Malformed

@@ -94,6 +94,9 @@ impl Node {
         channel: Channel,
         payload: &[u8],
     ) {
+        if channel == Channel::Settlement && self.is_inlet_gateway(peer) {
+            return self.queue_inlet_message(now, payload);
+        }
         // Until the service has learned of a new session, its messages belong to the old one.
         let link_index = self.find_link_index(peer);
         let Some(link_index) = link_index.filter(|index| !self.neighbors[*index].is_new_session)

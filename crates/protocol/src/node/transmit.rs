@@ -42,7 +42,8 @@ impl Node {
             self.link_timeouts[link_index] = self.neighbors[link_index].link.poll_timeout();
             self.pending_links &= !(1 << link_index);
         }
-        let transmit = self.sealed_messages.poll_transmit(datagram)?;
+        let transmit = (self.sealed_messages.poll_transmit(datagram))
+            .or_else(|| self.poll_inlet_transmit(now, datagram))?;
         self.counters.datagrams_sent += 1;
         self.counters.bytes_sent += transmit.length as u64;
         Some(transmit)

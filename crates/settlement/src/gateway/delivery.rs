@@ -65,7 +65,7 @@ impl Delivery {
         }
     }
 
-    fn get_fleet_time(&self, now: Instant) -> Option<FleetTime> {
+    pub fn get_fleet_time(&self, now: Instant) -> Option<FleetTime> {
         self.clock
             .map(|(instant, time)| FleetTime(time.0 + (now - instant).as_millis() as u64))
     }

@@ -43,6 +43,7 @@ impl Service for LinkedPool {
     }
 
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        self.peer_links.set_fleet(now, self.pool.get_manifest());
         while let Some(event) = self.peer_links.poll_event() {
             self.pool.handle_event(now, &event);
         }

@@ -47,6 +47,8 @@ pub(super) enum PeerMessage {
 #[derive(Default)]
 pub(super) struct Links {
     up_peers: BTreeSet<NodeId>,
+    /// They are no witnesses of a rebuild, so they get only distances, notices and replies.
+    pub inlet_ids: BTreeSet<NodeId>,
     /// They get no content of the log.
     pub blocked_sites: BTreeSet<NodeId>,
     /// They wait for the store's commit.
@@ -78,7 +80,13 @@ impl Links {
         }
     }
 
+    /// Yields the connected entry sites.
     pub fn iterate_sites(&self) -> impl Iterator<Item = NodeId> {
+        (self.iterate_relays()).filter(|peer| !self.inlet_ids.contains(peer))
+    }
+
+    /// Yields the connected entry sites and inlets.
+    fn iterate_relays(&self) -> impl Iterator<Item = NodeId> {
         (self.up_peers.iter().copied()).filter(|peer| !peer.is_gateway())
     }
 
@@ -93,6 +101,12 @@ impl Links {
 
     pub fn send_to_sites(&mut self, message: &Message) {
         for peer in Vec::from_iter(self.iterate_sites()) {
+            self.send_to_site(peer, message);
+        }
+    }
+
+    pub fn send_to_relays(&mut self, message: &Message) {
+        for peer in Vec::from_iter(self.iterate_relays()) {
             self.send_to_site(peer, message);
         }
     }

@@ -10,6 +10,7 @@
 //! | `inbox`, `requests`, `replies` | Receipts on their way into the log, and the answers to sites |
 //! | `links` | The neighbors, and the messages between gateways |
 //! | `peer_links`, `tunnels` | [`PeerLinks`], which carries those messages directly or through the sites |
+//! | `inlet_links` | Its links to the inlets |
 //! | `entry_sites` | What the neighboring sites know of the fleet's history |
 //! | `attendance` | Which of those sites are absent, and need not be awaited |
 //! | `price_replicas`, `receipt_replicas` | What those sites store for a rebuild |
@@ -26,6 +27,7 @@ mod command;
 mod delivery;
 mod entry_sites;
 mod inbox;
+mod inlet_links;
 mod leader;
 mod linked_pool;
 mod links;

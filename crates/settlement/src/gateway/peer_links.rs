@@ -1,14 +1,18 @@
-//! Carries the pool's messages to and from the other gateways, on a [`BulkLink`] to each.
+//! Carries the pool's messages to and from the other gateways and the inlets, on a [`BulkLink`] to each.
 
+use super::inlet_links::InletLinks;
 use super::tunnels::Tunnels;
 use crate::transport::message::{Message, TRANSPORT_TAG, decode_tagged};
-use crate::transport::routes::compute_standby_distance;
+use crate::transport::routes::{UNREACHABLE, compute_standby_distance};
 use nexbridge_protocol::bulk::{BulkLink, find_bulk_sender};
 use nexbridge_protocol::{MAX_DATAGRAM_LENGTH, Transmit};
-use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
+use nexbridge_types::{
+    Instant, Manifest, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput,
+};
 use rand::CryptoRng;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 /// Which part of a gateway takes an event of the node's settlement channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,8 +54,11 @@ pub struct PeerLinks {
     secret: SecretKey,
     entropy: Box<dyn CryptoRng + Send>,
     links: BTreeMap<NodeId, BulkLink>,
+    inlets: InletLinks,
+    /// The one from which `inlets` are.
+    fleet: Option<Arc<Manifest>>,
     tunnels: Tunnels,
-    /// Those of removed links.
+    /// Those that no link has caused.
     events: VecDeque<ServiceEvent>,
     mesh_outputs: VecDeque<ServiceOutput>,
 }
@@ -69,6 +76,8 @@ impl PeerLinks {
             secret: secret.clone(),
             entropy: Box::new(entropy),
             links: BTreeMap::new(),
+            inlets: InletLinks::default(),
+            fleet: None,
             tunnels: Tunnels::new(manifest.member.id, secret),
             events: VecDeque::new(),
             mesh_outputs: VecDeque::new(),
@@ -90,6 +99,35 @@ impl PeerLinks {
         }
         let removed_peers = previous_links.into_keys();
         (self.events).extend(removed_peers.map(|peer| ServiceEvent::LinkDown { peer }));
+    }
+
+    /// Takes [`super::Pool::get_manifest`], before the outputs of each step.
+    pub fn set_fleet(&mut self, now: Instant, fleet: &Arc<Manifest>) {
+        if (self.fleet.as_ref()).is_some_and(|other| Arc::ptr_eq(other, fleet)) {
+            return;
+        }
+        self.fleet = Some(fleet.clone());
+        let inlets = fleet.list_inlets(self.manifest.member.id);
+        self.inlets.set_inlets(
+            now,
+            (&inlets, fleet.parameters.protocol_level),
+            |inlet, rng| BulkLink::new(now, (&self.manifest, &self.secret), inlet, rng),
+            &mut self.entropy,
+        );
+    }
+
+    /// Sends the inlets to the other gateways while the pool waits for its disk, and has it greet them afterwards.
+    pub fn set_pool_blocked(&mut self, now: Instant, is_blocked: bool) {
+        for peer in self.inlets.list_up_inlets() {
+            if is_blocked {
+                self.send_output(now, Message::Distance(UNREACHABLE).build_output(peer));
+            } else {
+                self.events.push_back(ServiceEvent::LinkUp {
+                    peer,
+                    is_new_session: false,
+                });
+            }
+        }
     }
 
     /// Takes the node's events for which [`Recipient::select`] names it.
@@ -116,14 +154,15 @@ impl PeerLinks {
     /// Takes any bytes. `source` is `None` if sites have carried them.
     pub fn handle_datagram(&mut self, now: Instant, source: Option<SocketAddr>, datagram: &[u8]) {
         if let Some(peer) = find_bulk_sender(datagram)
-            && let Some(link) = self.links.get_mut(&peer)
+            && let Some(link) =
+                (self.links.get_mut(&peer)).or_else(|| self.inlets.find_link(now, peer))
             && let Err(error) = link.handle_datagram(now, source, datagram, &mut self.entropy)
         {
             log::trace!("dropping a bulk datagram from {peer}: {error}");
         }
     }
 
-    /// Takes an output of the pool. Returns it if it is for a site.
+    /// Takes an output of the pool. Returns it if it is for an entry site.
     pub fn send_output(&mut self, now: Instant, output: ServiceOutput) -> Option<ServiceOutput> {
         match output {
             ServiceOutput::Send { peer, payload } if peer.is_gateway() => {
@@ -135,6 +174,12 @@ impl PeerLinks {
                     &payload,
                     &mut self.entropy,
                 );
+            }
+            ServiceOutput::SendReliable { peer, ref payload } => {
+                let Some(link) = self.inlets.find_link(now, peer) else {
+                    return Some(output);
+                };
+                link.send_reliable_message(now, payload, &mut self.entropy);
             }
             output => return Some(output),
         }
@@ -185,7 +230,7 @@ impl PeerLinks {
             }
         }
         (self.mesh_outputs).extend(self.tunnels.poll_beacons(now, parameters));
-        None
+        self.inlets.poll_transmit(now, datagram, &mut self.entropy)
     }
 
     /// Returns the next message for a site, which the node sends.
@@ -195,11 +240,15 @@ impl PeerLinks {
 
     /// Returns the next event for the pool.
     pub fn poll_event(&mut self) -> Option<ServiceEvent> {
-        (self.events.pop_front()).or_else(|| self.links.values_mut().find_map(BulkLink::poll_event))
+        (self.events.pop_front())
+            .or_else(|| self.links.values_mut().find_map(BulkLink::poll_event))
+            .or_else(|| self.inlets.events.pop_front())
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let link_timeouts = self.links.values().map(BulkLink::poll_timeout);
-        link_timeouts.chain(self.tunnels.poll_timeout()).min()
+        (link_timeouts.chain(self.tunnels.poll_timeout()))
+            .chain(self.inlets.poll_timeout())
+            .min()
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{ClearingMessage, replicas};
 use crate::merkle::Sibling;
-use crate::transport::{LogReplica, gateway_routes, message};
+use crate::transport::{LogReplica, backlog, gateway_routes, message};
 use crate::{
     Acknowledgement, Certified, Entry, Header, LinkRecord, PeriodOpening, Reading, Receipt,
     Statement, encode,
@@ -37,5 +37,6 @@ fn messages_are_unchanged() {
         .add_type::<replicas::Message>("replicas")
         .add_type::<message::Message>("transport")
         .add_signable::<gateway_routes::Beacon>()
+        .add_signable::<backlog::BacklogNotice>()
         .assert_unchanged("site-messages");
 }

@@ -42,6 +42,8 @@ pub(super) struct Call {
     fast_duration: Duration,
     /// Whether `deadline` is that of the longer period.
     is_slow: bool,
+    /// Whether the path of the newest transmission has failed.
+    has_path_failed: bool,
     seed: u32,
     starts_on_tree: bool,
     /// Each transmission that may still be answered.
@@ -58,6 +60,7 @@ impl Call {
             last_attempt_time: None,
             fast_duration: Duration::ZERO,
             is_slow: false,
+            has_path_failed: false,
             seed,
             starts_on_tree,
             transmissions: VecDeque::new(),
@@ -124,12 +127,22 @@ impl Call {
     ) {
         let is_affected = (self.transmissions.front())
             .is_some_and(|newest| newest.first_hop == first_hop && ids.contains(&newest.id));
+        self.has_path_failed |= is_affected;
         if is_affected && !self.is_slow {
             self.deadline = self.deadline.min(now + rng.random_range(REROUTE_DELAY));
         }
     }
 
+    /// Repeats nothing before `time` if the newest transmission has gone to `first_hop`, and its path still works.
+    pub fn postpone_attempt(&mut self, first_hop: NodeId, time: Instant) {
+        let newest = self.transmissions.front();
+        if !self.has_path_failed && newest.is_some_and(|newest| newest.first_hop == first_hop) {
+            self.deadline = self.deadline.max(time);
+        }
+    }
+
     pub fn record_transmission(&mut self, transmission: Transmission) {
+        self.has_path_failed = false;
         self.transmissions.truncate(MAX_ID_COUNT - 1);
         self.transmissions.push_front(transmission);
     }

@@ -1,5 +1,6 @@
 //! The messages between a site and its neighbors, gateways included.
 
+use super::backlog::BacklogNotice;
 use super::gateway_routes::Beacon;
 use super::log_replicas::{Inventory, LogReplica, LogReplicaKey};
 use crate::{
@@ -73,6 +74,8 @@ pub(crate) enum Message {
     },
     /// The request with this id, or its reply, may not arrive. It goes back like a reply.
     PathFailed(RequestId),
+    /// It goes back to every site that awaits a reply from the sender.
+    Backlog(Signed<BacklogNotice>),
 }
 
 /// Equal routes take the same path while the distances do not change.

@@ -8,11 +8,13 @@
 //! | `relay` | The way back for the requests that a site has forwarded |
 //! | `header_cache` | The headers with which a relay answers requests itself |
 //! | `call` | When and on which route a site repeats its own request |
+//! | `backlog` | A busy gateway's notice, which suspends those repetitions |
 //! | `log_replicas` | What a site stores for its gateways |
 //! | `uplink` | [`Uplink`], the site's end |
 //!
 //! Relays are not trusted: a site acts only on what the gateways have certified.
 
+pub(crate) mod backlog;
 pub(crate) mod call;
 pub(crate) mod gateway_routes;
 mod header_cache;

@@ -3,7 +3,7 @@
 use super::message::RequestId;
 use nexbridge_types::service::MAX_RELIABLE_BACKLOG;
 use nexbridge_types::{Instant, NodeId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -83,6 +83,17 @@ impl Relay {
             Some((*id, path.source))
         };
         self.paths.range_mut(ids).filter_map(take_request).collect()
+    }
+
+    /// Restarts the timeouts of the requests that went to `next_hop`, and returns their sources.
+    pub fn renew_requests(&mut self, now: Instant, next_hop: NodeId) -> BTreeSet<NodeId> {
+        let paths = self.paths.values_mut();
+        let live_paths =
+            paths.filter(|path| path.next_hop == Some(next_hop) && now < path.expires_at);
+        BTreeSet::from_iter(live_paths.map(|path| {
+            path.expires_at = now + MAX_WAIT;
+            path.source
+        }))
     }
 
     pub fn take_source(&mut self, id: RequestId) -> Option<NodeId> {

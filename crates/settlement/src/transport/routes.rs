@@ -13,6 +13,10 @@ pub(crate) const UNREACHABLE: u32 = u32::MAX;
 const MIN_INCREASE_DELAY: Duration = Duration::from_millis(250);
 const MAX_INCREASE_DELAY: Duration = Duration::from_secs(8);
 
+/// In a fleet with inlets, an entry site's link counts as this many more hops. It then carries setpoints, and
+/// requests only where no inlet is near.
+const ENTRY_LINK_PENALTY: u32 = 5;
+
 /// What a gateway announces while its log cannot commit. Any path to one that can is shorter.
 pub(crate) fn compute_standby_distance(parameters: &FleetParameters) -> u32 {
     2 * parameters.site_diameter + 16
@@ -39,6 +43,9 @@ const NEW_NEIGHBOR: Neighbor = Neighbor {
 
 pub(super) struct Routes {
     neighbors: BTreeMap<NodeId, Neighbor>,
+    /// It is among `neighbors`, but takes only requests and headers.
+    inlet_gateway: Option<NodeId>,
+    has_inlets: bool,
     max_distance: u32,
     /// The distance that the neighbors should know.
     distance: u32,
@@ -53,6 +60,8 @@ impl Routes {
     pub fn new(manifest: &NodeManifest) -> Self {
         let mut routes = Self {
             neighbors: BTreeMap::new(),
+            inlet_gateway: None,
+            has_inlets: false,
             max_distance: 0,
             distance: UNREACHABLE,
             increase_deadline: None,
@@ -69,8 +78,11 @@ impl Routes {
         self.neighbors = manifest
             .neighbors
             .iter()
+            .chain(manifest.find_inlet_gateway())
             .map(|member| build_entry(member.id))
             .collect();
+        self.inlet_gateway = manifest.find_inlet_gateway().map(|gateway| gateway.id);
+        self.has_inlets = !manifest.parameters.inlets.gateways.is_empty();
         self.max_distance = 2 * compute_standby_distance(&manifest.parameters);
         self.is_changed = true;
     }
@@ -93,7 +105,12 @@ impl Routes {
         }
     }
 
+    /// Omits the gateway of an inlet.
     pub fn iterate_up_peers(&self) -> impl Iterator<Item = NodeId> {
+        (self.iterate_up_links()).filter(|id| Some(*id) != self.inlet_gateway)
+    }
+
+    pub fn iterate_up_links(&self) -> impl Iterator<Item = NodeId> {
         self.neighbors
             .iter()
             .filter(|(_, neighbor)| neighbor.is_up)
@@ -106,11 +123,17 @@ impl Routes {
             .neighbors
             .iter()
             .filter(|(_, neighbor)| neighbor.is_up && neighbor.distance < self.max_distance);
-        usable.map(|(id, neighbor)| (*id, neighbor.distance))
+        usable.map(|(&id, neighbor)| {
+            let is_penalized = self.has_inlets && id.is_gateway() && self.inlet_gateway.is_none();
+            (
+                id,
+                neighbor.distance + u32::from(is_penalized) * ENTRY_LINK_PENALTY,
+            )
+        })
     }
 
     pub fn has_gateway_neighbor(&self) -> bool {
-        self.neighbors.keys().any(|id| id.is_gateway())
+        self.inlet_gateway.is_none() && self.neighbors.keys().any(|id| id.is_gateway())
     }
 
     pub fn has_route(&self) -> bool {

@@ -1,11 +1,12 @@
 //! Uplinks of a large fleet, whose timeouts are long, around gateways that the tests play.
 
+use super::backlog::{BacklogNotice, NOTICE_LIFETIME};
 use super::message::{Message, Reply, Request, RequestId, TRANSPORT_TAG, decode_tagged};
 use super::{Event, Uplink};
 use crate::{Certified, Header, Interval, decode, encode};
 use nexbridge_types::{
-    FleetParameters, GatewaySet, Instant, Member, NodeId, NodeManifest, SecretKey, ServiceEvent,
-    ServiceOutput, Signed,
+    FleetParameters, FleetTime, GatewaySet, Instant, Member, NodeId, NodeManifest, RoundReport,
+    SecretKey, ServiceEvent, ServiceOutput, Signed,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -125,6 +126,36 @@ impl Mesh {
         }
     }
 
+    /// The first gateway's entry site gets a notice each second, which `secret` has signed at `signing_time` or just then.
+    fn run_with_notices(
+        &mut self,
+        duration_s: u32,
+        secret: &SecretKey,
+        signing_time: Option<Instant>,
+    ) {
+        for _ in 0..duration_s {
+            let report = RoundReport {
+                fleet_time: Some(FleetTime(self.now.0 / 1_000)),
+                ..RoundReport::default()
+            };
+            for id in Vec::from_iter(self.sites.keys().copied()) {
+                self.deliver_event(id, &ServiceEvent::Round(report));
+            }
+            let notice = BacklogNotice {
+                fleet_id: [0; 16],
+                gateway_index: 0,
+                expires_at: FleetTime(
+                    (signing_time.unwrap_or(self.now) + NOTICE_LIFETIME).0 / 1_000,
+                ),
+            };
+            self.send_message(
+                [GATEWAYS[0], NodeId(0)],
+                &Message::Backlog(Signed::new(notice, secret)),
+            );
+            self.run_for(Duration::from_secs(1));
+        }
+    }
+
     fn take_receiving_gateways(&mut self) -> Vec<NodeId> {
         Vec::from_iter(self.requests.drain(..).map(|([gateway, _], ..)| gateway))
     }
@@ -163,6 +194,51 @@ fn request_is_repeated_when_its_path_fails_and_not_before() {
         mesh.run_for(Duration::from_secs(10));
         assert_eq!(mesh.take_receiving_gateways(), [GATEWAYS[1]], "{lost_node}");
     }
+}
+
+/// Site 3 is 4 hops from the first gateway, and has just asked it for headers. It repeats that every 50 s.
+fn start_waiting_site() -> Mesh {
+    let mut mesh = Mesh::new(&Vec::from_iter((0..7).map(|id| (id, id + 1))), [0, 7]);
+    let now = mesh.now;
+    mesh.get_site(3).request_headers(now, 5);
+    mesh
+}
+
+#[test]
+fn request_waits_for_its_reply_while_the_gateway_is_busy() {
+    let mut mesh = start_waiting_site();
+    mesh.run_with_notices(120, &SECRET, None);
+    assert_eq!(mesh.answer_header_requests(&[5, 5].map(build_header)), 1);
+    assert_eq!(mesh.take_header_intervals(3), [5, 5]);
+}
+
+#[test]
+fn forged_or_replayed_notice_postpones_no_repetition() {
+    for (secret, is_replayed) in [(SecretKey::from_bytes([2; 32]), false), (SECRET, true)] {
+        let mut mesh = start_waiting_site();
+        let signing_time = is_replayed.then_some(mesh.now + Duration::from_secs(40));
+        mesh.run_with_notices(52, &secret, signing_time);
+        assert_eq!(mesh.take_receiving_gateways(), [GATEWAYS[0]; 2]);
+    }
+}
+
+#[test]
+fn request_is_repeated_when_the_notices_end_or_its_path_fails() {
+    let mut mesh = start_waiting_site();
+    mesh.run_with_notices(60, &SECRET, None);
+    mesh.run_for(NOTICE_LIFETIME);
+    assert_eq!(mesh.take_receiving_gateways(), [GATEWAYS[0]; 2]);
+
+    // The notices keep passing site 3 on their way to site 4, whose path still works.
+    let mut mesh = Mesh::new(&[(0, 3), (3, 4)], [0, 9]);
+    let now = mesh.now;
+    mesh.get_site(3).request_headers(now, 5);
+    mesh.get_site(4).request_acknowledgement(now);
+    mesh.run_with_notices(5, &SECRET, None);
+    let (link, id, _) = mesh.requests[0];
+    mesh.send_message(link, &Message::PathFailed(id));
+    mesh.run_with_notices(3, &SECRET, None);
+    assert_eq!(mesh.requests.len(), 3);
 }
 
 /// Site 0 has the children 1 and 2, which have two each. The second gateway's site has no other link.

@@ -1,5 +1,6 @@
 //! The site's end of the transport.
 
+use super::backlog::BacklogNotices;
 use super::call::{Call, Transmission};
 use super::gateway_routes::GatewayRoutes;
 use super::header_cache::HeaderCache;
@@ -74,6 +75,7 @@ pub struct Uplink {
     gateway_routes: GatewayRoutes,
     relay: Relay,
     header_cache: HeaderCache,
+    backlog_notices: BacklogNotices,
     calls: BTreeMap<CallKind, Call>,
     /// Whether the last reply since `newest_header` has come along the epochs' tree.
     prefers_tree: bool,
@@ -111,6 +113,7 @@ impl Uplink {
             gateway_routes: GatewayRoutes::default(),
             relay: Relay::default(),
             header_cache: HeaderCache::default(),
+            backlog_notices: BacklogNotices::default(),
             calls: BTreeMap::new(),
             prefers_tree: false,
             filing_end: Instant::default(),
@@ -371,6 +374,7 @@ impl Uplink {
             ServiceEvent::Round(report) => {
                 let has_gateway = report.initiator.is_some_and(NodeId::is_gateway);
                 self.routes.tree_parent = report.parent.filter(|_| has_gateway);
+                self.backlog_notices.clock = report.fleet_time.map(|time| (time, now));
             }
             ServiceEvent::Message { peer, payload } => {
                 if let Some(message) = decode_tagged(TRANSPORT_TAG, payload) {
@@ -415,6 +419,15 @@ impl Uplink {
                 }
             }
             Message::PathFailed(id) => self.handle_path_failure(now, peer, id..=id),
+            Message::Backlog(ref notice) => {
+                let signers = (self.fleet_id, &self.gateway_keys);
+                if let Some(time) = (self.backlog_notices).accept_notice(now, peer, notice, signers)
+                {
+                    (self.calls.values_mut()).for_each(|call| call.postpone_attempt(peer, time));
+                    let sources = self.relay.renew_requests(now, peer).into_iter();
+                    (self.outputs).extend(sources.map(|source| message.build_output(source)));
+                }
+            }
             Message::Header(header) => self.handle_flooded_header(Some(peer), &header),
             Message::Replica(_) | Message::ReplicaRequest(_) | Message::EvidenceRequest
                 if !peer.is_gateway() => {}
@@ -595,7 +608,7 @@ impl Uplink {
         if let Some(header) = &self.newest_header {
             let peers = self
                 .routes
-                .iterate_up_peers()
+                .iterate_up_links()
                 .filter(|peer| self.informed_peers.insert(*peer));
             self.outputs
                 .extend(peers.map(|peer| Message::Header(header.clone()).build_output(peer)));

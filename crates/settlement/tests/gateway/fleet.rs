@@ -53,6 +53,8 @@ pub struct Fleet {
     pub site_clock_lead_s: u64,
     /// Each with its sender and receiver.
     messages: Vec<(NodeId, NodeId, Vec<u8>)>,
+    /// The bytes that each site has sent to gateways.
+    pub gateway_bytes: BTreeMap<NodeId, usize>,
     /// Everything that any site has ever seen acknowledged.
     pub saved: BTreeMap<(NodeId, Sequence), AcknowledgedReceipt>,
 }
@@ -135,6 +137,7 @@ impl Fleet {
             has_site_clocks: false,
             site_clock_lead_s: 0,
             messages: Vec::new(),
+            gateway_bytes: BTreeMap::new(),
             saved: BTreeMap::new(),
         };
         (0..SITE_COUNT).for_each(|id| fleet.wipe_site(NodeId(id)));
@@ -222,7 +225,10 @@ impl Fleet {
     }
 
     fn report_links(&mut self, id: NodeId, build_event: impl Fn(NodeId) -> ServiceEvent) {
-        for neighbor in self.manifest.build_node_manifest(id).unwrap().neighbors {
+        let excerpt = self.manifest.build_node_manifest(id).unwrap();
+        let inlet_peers =
+            (self.manifest.list_inlets(id).into_iter()).chain(excerpt.find_inlet_gateway());
+        for neighbor in Vec::from_iter(inlet_peers.chain(&excerpt.neighbors).cloned()) {
             self.deliver_event(id, &build_event(neighbor.id));
             self.deliver_event(neighbor.id, &build_event(id));
         }
@@ -392,6 +398,9 @@ impl Fleet {
                         && self.rng.random_bool(self.datagram_loss_rate) => {}
                 ServiceOutput::Send { peer, payload }
                 | ServiceOutput::SendReliable { peer, payload } => {
+                    if peer.is_gateway() && !id.is_gateway() {
+                        *self.gateway_bytes.entry(id).or_default() += payload.len();
+                    }
                     self.messages.push((id, peer, payload))
                 }
                 output => panic!("unexpected {output:?}"),

@@ -2,6 +2,7 @@
 
 mod certificates;
 mod fleet;
+mod inlets;
 mod joiners;
 mod old_state;
 mod publications;

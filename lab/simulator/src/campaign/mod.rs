@@ -40,6 +40,8 @@ pub enum Campaign {
     Settlement,
     /// The same with intervals of 45 and 60 s, whose clearings are spread over a longer time.
     LongSettlement,
+    /// The seeds of `Settlement`, in which every site or every second one without a gateway link is an inlet.
+    Inlets,
     /// Stops, releases, setpoints and changes of the keys from many clients, with wrong clocks. It is judged by
     /// [`check_history`], and no scenario describes it whole.
     Commands,
@@ -65,6 +67,11 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
             scenario
         }
         Campaign::Settlement => settlement::generate_scenario(&settlement::SHORT_INTERVALS, rng)?,
+        Campaign::Inlets => {
+            let mut scenario = settlement::generate_scenario(&settlement::SHORT_INTERVALS, rng)?;
+            scenario.settings.sites_per_inlet = 1 + (seed % 2) as u32;
+            scenario
+        }
         Campaign::LongSettlement => {
             settlement::generate_scenario(&settlement::LONG_INTERVALS, rng)?
         }
@@ -189,8 +196,10 @@ fn run_seed(
     let report = check_promises(&scenario, &outcome.traces);
     let rules = (report.promises.iter())
         .filter(|promise| {
-            !matches!(campaign, Campaign::Settlement | Campaign::LongSettlement)
-                || ["P3", "P4"].contains(&promise.id)
+            !matches!(
+                campaign,
+                Campaign::Settlement | Campaign::LongSettlement | Campaign::Inlets
+            ) || ["P3", "P4"].contains(&promise.id)
         })
         .flat_map(|promise| &promise.rules);
     let broken_rules = rules.filter(|rule| rule.verdict == Verdict::Fail);

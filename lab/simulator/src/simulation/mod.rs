@@ -122,6 +122,7 @@ impl<'a> Simulation<'a> {
             settings: FleetSettings {
                 settlement_interval_s: settings.settlement_interval_s,
                 period_interval_count: settings.period_interval_count,
+                sites_per_inlet: settings.sites_per_inlet,
                 finish: settings.finish,
                 epoch_period_ms: settings.epoch_period_ms,
                 ..FleetSettings::new(WALL_ORIGIN)

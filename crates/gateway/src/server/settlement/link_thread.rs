@@ -1,4 +1,4 @@
-//! The thread that runs the links to the other gateways on the bulk socket.
+//! The thread that runs the links to the other gateways and to the inlets on the bulk socket.
 
 use super::worker::InputQueue;
 use mio::net::UdpSocket;
@@ -6,7 +6,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use nexbridge_node::{RuntimeHandle, read_clock};
 use nexbridge_protocol::MAX_DATAGRAM_LENGTH;
 use nexbridge_settlement::gateway::PeerLinks;
-use nexbridge_types::{ServiceEvent, ServiceOutput};
+use nexbridge_types::{Manifest, ServiceEvent, ServiceOutput};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -20,8 +20,11 @@ pub(super) enum LinkInput {
     MeshEvent(Box<ServiceEvent>),
     /// See [`PeerLinks::restart_sessions`].
     PoolRestarted,
-    /// What one step of the pool sends to gateways.
+    /// See [`PeerLinks::set_pool_blocked`].
+    PoolBlocked(bool),
+    /// What one step of the pool sends.
     Step {
+        manifest: Arc<Manifest>,
         outputs: Vec<ServiceOutput>,
         awaits_gateways: bool,
     },
@@ -87,21 +90,31 @@ impl LinkThread {
     }
 
     fn handle_inputs(&mut self) {
-        let now = read_clock();
+        let (now, mut has_output) = (read_clock(), false);
         for input in self.inputs.receiver.try_iter() {
             match input {
                 LinkInput::MeshEvent(event) => self.peer_links.handle_mesh_event(now, &event),
                 LinkInput::PoolRestarted => self.peer_links.restart_sessions(now),
+                LinkInput::PoolBlocked(is_blocked) => {
+                    self.peer_links.set_pool_blocked(now, is_blocked)
+                }
                 LinkInput::Step {
+                    manifest,
                     outputs,
                     awaits_gateways,
                 } => {
                     self.peer_links.set_awaits_gateways(awaits_gateways);
+                    self.peer_links.set_fleet(now, &manifest);
                     for output in outputs {
-                        self.peer_links.send_output(now, output);
+                        if let Some(output) = self.peer_links.send_output(now, output) {
+                            has_output |= self.mesh_outputs.send(output).is_ok();
+                        }
                     }
                 }
             }
+        }
+        if has_output {
+            self.node.wake();
         }
     }
 

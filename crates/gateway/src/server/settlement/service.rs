@@ -44,6 +44,7 @@ pub(in crate::server) struct PoolService {
     /// The connected sites that have had no withdrawal since the pool's last step.
     routed_sites: BTreeSet<NodeId>,
     withdrawn_sites: BTreeSet<NodeId>,
+    is_blocked: bool,
 }
 
 pub(in crate::server) struct PoolHandle {
@@ -75,7 +76,7 @@ pub(in crate::server) fn start_pool(
         socket: runtime.open_bulk_socket()?,
         inputs: link_inputs,
         pool_inputs: InputQueue::new(shared.clone(), input_sender.clone()),
-        mesh_outputs: output_sender.clone(),
+        mesh_outputs: output_sender,
         node: runtime.get_handle(),
     };
     std::thread::Builder::new()
@@ -90,11 +91,9 @@ pub(in crate::server) fn start_pool(
         secret,
         directory: data_directory.join("settlement"),
         manifests,
-        node: runtime.get_handle(),
         links: links.clone(),
         shared: shared.clone(),
         inputs: input_receiver,
-        outputs: output_sender,
         up_peers: Default::default(),
         site_messages: Default::default(),
     };
@@ -114,6 +113,7 @@ pub(in crate::server) fn start_pool(
             outputs: output_receiver,
             routed_sites: BTreeSet::new(),
             withdrawn_sites: BTreeSet::new(),
+            is_blocked: false,
         },
         handle,
     ))
@@ -148,7 +148,11 @@ impl Service for PoolService {
         if let Ok(output) = self.outputs.try_recv() {
             return Some(output);
         }
-        if self.shared.is_blocked(now) {
+        let is_blocked = self.shared.is_blocked(now);
+        if std::mem::replace(&mut self.is_blocked, is_blocked) != is_blocked {
+            self.links.send_input(LinkInput::PoolBlocked(is_blocked));
+        }
+        if is_blocked {
             let peer = self.routed_sites.pop_first()?;
             self.withdrawn_sites.insert(peer);
             return Some(build_withdrawal(peer));
@@ -250,6 +254,7 @@ mod tests {
             outputs: mpsc::channel().1,
             routed_sites: BTreeSet::from([NodeId(3)]),
             withdrawn_sites: BTreeSet::new(),
+            is_blocked: false,
         };
         assert!(service.poll_output(Instant(0) + STEP_TIMEOUT).is_none());
         let now = Instant(0) + 2 * STEP_TIMEOUT;

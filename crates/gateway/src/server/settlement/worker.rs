@@ -8,10 +8,10 @@ use super::state_witness::MEMORY_DIRECTORY;
 use super::step_latency::StepLatency;
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_migration::manifest::version_1::is_version_1;
-use nexbridge_node::{RuntimeHandle, read_clock, read_wall_clock};
+use nexbridge_node::{read_clock, read_wall_clock};
 use nexbridge_settlement::Period;
 use nexbridge_settlement::gateway::{Pool, PoolStatus, Workers, build_withdrawal};
-use nexbridge_types::{Instant, Manifest, NodeId, SecretKey, ServiceEvent, ServiceOutput};
+use nexbridge_types::{Instant, Manifest, NodeId, SecretKey, ServiceEvent};
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -115,11 +115,9 @@ pub(super) struct Worker {
     pub secret: SecretKey,
     pub directory: PathBuf,
     pub manifests: ManifestStore,
-    pub node: RuntimeHandle,
     pub links: LinkHandle,
     pub shared: Arc<Shared>,
     pub inputs: Receiver<Input>,
-    pub outputs: Sender<ServiceOutput>,
     pub up_peers: BTreeSet<NodeId>,
     pub site_messages: SiteQueue,
 }
@@ -141,9 +139,12 @@ impl Worker {
             }
             self.set_status(Err(message.clone()));
             previous_message = message;
-            (self.up_peers.iter().filter(|peer| !peer.is_gateway()))
-                .for_each(|peer| self.send_output(build_withdrawal(*peer)));
-            self.node.wake();
+            let sites = self.up_peers.iter().filter(|peer| !peer.is_gateway());
+            self.links.send_input(LinkInput::Step {
+                manifest: self.get_manifest(),
+                outputs: sites.map(|peer| build_withdrawal(*peer)).collect(),
+                awaits_gateways: false,
+            });
             if Instant(self.shared.last_current_time.load(Ordering::Relaxed)) > replacement_time {
                 replacement_count = 0;
             }
@@ -330,18 +331,11 @@ impl Worker {
 
     fn finish_step(&self, pool: &mut Pool<DiskStore>) -> io::Result<PoolStatus> {
         pool.run_step(read_clock())?;
-        let (outputs, site_outputs): (Vec<_>, Vec<_>) =
-            std::iter::from_fn(|| pool.take_output()).partition(|output| {
-                matches!(output, ServiceOutput::Send { peer, .. } | ServiceOutput::SendReliable { peer, .. } if peer.is_gateway())
-            });
         self.links.send_input(LinkInput::Step {
-            outputs,
+            manifest: pool.get_manifest().clone(),
+            outputs: std::iter::from_fn(|| pool.take_output()).collect(),
             awaits_gateways: pool.awaits_gateways(read_clock()),
         });
-        if !site_outputs.is_empty() {
-            (site_outputs.into_iter()).for_each(|output| self.send_output(output));
-            self.node.wake();
-        }
         let status = pool.get_status(read_clock());
         self.set_status(Ok(status.clone()));
         if status.is_current && !status.has_lost_data {
@@ -397,11 +391,6 @@ impl Worker {
             ),
             _ => {}
         }
-    }
-
-    fn send_output(&self, output: ServiceOutput) {
-        // The receiver is gone only if the node has stopped.
-        let _ = self.outputs.send(output);
     }
 
     fn set_status(&self, status: Result<PoolStatus, String>) {

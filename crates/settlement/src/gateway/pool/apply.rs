@@ -133,6 +133,7 @@ impl<S: Store> Pool<S> {
                 self.header_times.insert(header.interval, now);
             }
             Decision::Acknowledgement(acknowledgement) => {
+                self.relays.load.record_progress(acknowledgement.site);
                 self.inbox.handle_decided(acknowledgement.site);
                 self.receipt_replicas.handle_decided(
                     acknowledgement.site,

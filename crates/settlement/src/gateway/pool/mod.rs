@@ -4,6 +4,7 @@ mod apply;
 mod freshness;
 mod propose;
 mod receive;
+mod relays;
 mod replicate;
 
 pub use freshness::MAX_READ_INDEX_AGE;
@@ -36,6 +37,7 @@ use nexbridge_types::{
     Channel, GatewaySet, Instant, Manifest, NodeId, SecretKey, Service, ServiceEvent,
     ServiceOutput, Signed,
 };
+use relays::Relays;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::RangeInclusive;
@@ -96,6 +98,7 @@ pub struct Pool<S> {
     inbox: Inbox,
     requests: Requests,
     links: Links,
+    relays: Relays,
     leader: Option<Leader>,
     /// The gateway to which items were last forwarded, and the bytes that it may not have received yet.
     forwarding: Option<(u8, usize)>,
@@ -166,7 +169,7 @@ impl<S: Store> Pool<S> {
         links
             .blocked_sites
             .extend(book.exclusions.blocked_sites.keys());
-        Ok(Self {
+        let mut pool = Self {
             own_index,
             signing_key: secret.derive_signing_key(),
             workers: Arc::default(),
@@ -180,6 +183,7 @@ impl<S: Store> Pool<S> {
             inbox: Inbox::default(),
             requests: Requests::default(),
             links,
+            relays: Relays::default(),
             leader: None,
             forwarding: None,
             header_times: newest_interval
@@ -204,7 +208,9 @@ impl<S: Store> Pool<S> {
             announced_distance: UNREACHABLE,
             step_deadline: now,
             outputs: VecDeque::new(),
-        })
+        };
+        pool.update_inlets();
+        Ok(pool)
     }
 
     /// Lets a step verify and sign on these threads, instead of the caller's.
@@ -220,6 +226,10 @@ impl<S: Store> Pool<S> {
     /// Reports the newest revision that the other gateways can fetch. An installed manifest may be newer.
     pub fn set_published_revision(&mut self, revision: u64) {
         self.revisions.published = Some(revision);
+    }
+
+    pub fn get_manifest(&self) -> &Arc<Manifest> {
+        &self.manifest
     }
 
     pub fn get_store(&self) -> &S {
@@ -279,6 +289,7 @@ impl<S: Store> Pool<S> {
         self.receipt_replicas.apply_manifest(&manifest, own_id);
         self.attendance.apply_manifest(&manifest);
         self.manifest = manifest;
+        self.update_inlets();
         self.step_deadline = now;
         Ok(())
     }
@@ -343,6 +354,7 @@ impl<S: Store> Pool<S> {
         self.sign_new_decisions()?;
         for (receipt, verified) in receipts.into_iter().zip(verdicts) {
             if let Some(verified) = verified {
+                self.relays.load.record_progress(receipt.value.site);
                 (self.inbox).push_verified_receipt(now, &manifest, receipt, verified);
             }
         }
@@ -365,6 +377,7 @@ impl<S: Store> Pool<S> {
         let (requests, mut context) = self.split_requests(now);
         requests.answer_waiters(&mut context)?;
         self.announce_distance(now);
+        self.announce_backlog(now);
 
         while let Some(transmit) = self.replica.poll_transmit() {
             self.links.send_transmit(transmit);
@@ -445,7 +458,7 @@ impl<S: Store> Pool<S> {
             UNREACHABLE
         };
         if std::mem::replace(&mut self.announced_distance, distance) != distance {
-            self.links.send_to_sites(&Message::Distance(distance));
+            self.links.send_to_relays(&Message::Distance(distance));
         }
     }
 }

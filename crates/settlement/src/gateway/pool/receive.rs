@@ -35,7 +35,9 @@ impl<S: Store> Pool<S> {
                     if let Some(message) = decode_tagged(PEER_TAG, payload) {
                         self.handle_gateway_message(now, index, message, payload.len())?;
                     }
-                } else if let Some(message) = decode_tagged(TRANSPORT_TAG, payload) {
+                } else if let Some(message) = decode_tagged(TRANSPORT_TAG, payload)
+                    && (!self.links.inlet_ids.contains(&peer) || self.admit_inlet_message(&message))
+                {
                     self.handle_site_message(now, peer, message)?;
                 }
             }
@@ -50,6 +52,9 @@ impl<S: Store> Pool<S> {
         match peer.get_gateway_index() {
             Some(index) if is_new_session => self.restart_session(now, index),
             Some(_) => {}
+            None if self.links.inlet_ids.contains(&peer) => {
+                (self.links).send_to_site(peer, &Message::Distance(self.announced_distance))
+            }
             None => self.greet_site(peer),
         }
     }
@@ -118,6 +123,7 @@ impl<S: Store> Pool<S> {
             }
             Message::Distance(_)
             | Message::PathFailed(_)
+            | Message::Backlog(_)
             | Message::Beacon(_)
             | Message::Tunnel { .. }
             | Message::WitnessRequest(_)
