@@ -359,6 +359,11 @@ impl Flood {
         }
     }
 
+    /// Whether the node holds a setpoint, and knows that the peer does too.
+    pub fn is_shared_with(&self, peer: &PeerFloodState) -> bool {
+        self.newest.is_some() && !self.is_awaiting_reply(peer)
+    }
+
     pub fn is_awaiting_reply(&self, peer: &PeerFloodState) -> bool {
         self.newest
             .as_ref()

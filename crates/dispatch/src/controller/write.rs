@@ -15,6 +15,7 @@ const NOMINAL_DELAY: Duration = Duration::from_millis(60);
 impl Controller {
     /// Returns the setpoint to write to the battery, if any. `command` is the fleet's, or zero once it has
     /// expired. Call it after every other call that takes an input, and at [`Self::get_next_write_time`].
+    /// A commissioned site must then report when the write has left the driver, by `Device::handle_write_sent`.
     pub fn poll_write(&mut self, now: Instant, command: Power) -> Option<Power> {
         let revert_time = self.get_revert_window().latest;
         let inherited_end = self.inherited_timer_end.get_or_insert(now + revert_time);

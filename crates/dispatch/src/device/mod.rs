@@ -1,12 +1,12 @@
 //! The device side of a site: what its battery can deliver, and what to write so that it does.
 
 mod condition;
-mod counter_pulse;
 mod direction;
 mod envelope;
 mod estimator;
 mod freeze;
 mod overdrive;
+mod pulse_timer;
 mod ramp;
 mod shaper;
 #[cfg(test)]
@@ -202,6 +202,13 @@ impl Device {
         (self.is_step_due, self.is_stopped) = (true, false);
     }
 
+    /// Takes the time by which the site usually hears a setpoint after its neighbors, which its pulses make up for.
+    pub fn set_flood_delay(&mut self, delay_s: f64) {
+        if let Some(overdrive) = &mut self.overdrive {
+            overdrive.flood_delay_s = delay_s;
+        }
+    }
+
     /// Makes every write 0 W, without a correction or a probe, until the next setpoint.
     pub(crate) fn handle_stop(&mut self) {
         self.is_stopped = true;
@@ -223,7 +230,8 @@ impl Device {
         }
         if let Some(overdrive) = &mut self.overdrive {
             let setpoint = metered.map(|power| self.estimator.invert_power(power));
-            overdrive.handle_reading(now, setpoint, self.estimator.get_margin() / 3.0);
+            let sampled_at = now - reading.map_or(Duration::ZERO, |reading| reading.latency);
+            overdrive.handle_reading(sampled_at, setpoint, self.estimator.get_margin() / 3.0);
         }
         // A write that was unusually late leaves a gap at the device, although the site made none. The driver
         // gives a slow device a watchdog that covers twice its usual interval.
@@ -362,12 +370,14 @@ impl Device {
         } else {
             (self.estimator).compute_setpoint(now, assigned.0 as f64, self.offer_unit)
         });
+        let pulse_limits = limits.clamp_range(self.estimator.get_range());
+        let write_interval = self.get_write_interval();
         if is_step {
-            self.start_step(now, steady, limits);
+            self.start_step(now, steady, pulse_limits);
         }
-        let extra = (self.overdrive.as_mut())
-            .map_or(0.0, |overdrive| overdrive.poll_extra(now, steady))
-            + (self.shaper.as_mut()).map_or(0.0, |shaper| shaper.poll_extra(now));
+        let extra = (self.overdrive.as_mut()).map_or(0.0, |overdrive| {
+            overdrive.poll_extra(now, steady, pulse_limits, write_interval)
+        }) + (self.shaper.as_mut()).map_or(0.0, |shaper| shaper.poll_extra(now));
         // Truncation keeps the setpoint within the limits.
         let setpoint = Power(limits.clamp((steady + extra).round()) as i64);
         let power = self.predict_power(now, assigned.0 as f64);
@@ -399,9 +409,8 @@ impl Device {
             return;
         }
         let write_interval = self.get_write_interval();
-        let limits = limits.clamp_range(self.estimator.get_range());
         if let Some(overdrive) = &mut self.overdrive {
-            overdrive.start_pulse(now, step, limits, write_interval);
+            overdrive.start_step(step);
         }
         if let Some(shaper) = &mut self.shaper {
             shaper.start_step(now, step, limits, write_interval);
@@ -420,7 +429,7 @@ impl Device {
 
     /// Whether the newest setpoint depends on the time at which the driver sends it.
     pub(crate) fn is_write_provisional(&self) -> bool {
-        (self.overdrive.as_ref()).is_some_and(Overdrive::is_end_unsent)
+        (self.overdrive.as_ref()).is_some_and(Overdrive::is_write_unsent)
     }
 
     /// Returns when the device needs a write although its assignment is constant.

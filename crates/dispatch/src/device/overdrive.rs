@@ -1,29 +1,36 @@
-//! Cancels most of a first-order lag: the first write of a step exceeds the final value until the
-//! power is due to reach that value. `journal/overdrive.md` has the measurements.
+//! Cancels most of a first-order lag by deadbeat control: a write exceeds the final value until the power is due to reach it.
+//!
+//! A model of the lag follows the times at which the writes leave the driver. If a pulse ends early or late, a smaller
+//! one removes the error that the model then shows. `journal/overdrive.md` has the measurements.
 
-use super::counter_pulse::CounterPulse;
+use super::pulse_timer::{HOLD_PER_LATENESS, PulseTimer};
 use crate::limits::PowerRange;
 use nexbridge_types::Instant;
 use nexbridge_types::inverter::InverterProfile;
 use std::time::Duration;
 
-/// The first write exceeds the final one by this share of the step, as far as the limits allow.
-pub(super) const EXTRA_SHARE: f64 = 0.25;
-/// With less than this share, the pulse would last about as long as the lag needs by itself.
+/// The first write exceeds the final one by this share of the step, in the mean over a fleet. A site that dies during its
+/// pulse holds that excess until its inverter reverts, and no other site can know it.
+pub(super) const MEAN_EXTRA_SHARE: f64 = 0.25;
+/// A site that hears setpoints late uses up to this share, and an early one at least the second, so that all end together.
+const MAX_EXTRA_SHARE: f64 = 0.5;
+const EARLY_EXTRA_SHARE: f64 = 0.1;
+/// It exceeds the mean only as far as earlier pulses have shown that neither the timer's jitter nor a wrong lag then causes
+/// an overshoot of more than this share. That is 1% of the command of a reversal.
+const MAX_OVERSHOOT_SHARE: f64 = 0.005;
+/// With less than this share of the error, a pulse would last about as long as the lag needs by itself.
 const MIN_EXTRA_SHARE: f64 = 0.03;
-/// Overdrive is off while the timer that ends it is later than this share of the lag, on average. The
-/// second share applies if the meter can trim that lateness away.
-pub(super) const MAX_LATENESS_SHARE: f64 = 0.1;
-const MAX_TRIMMED_LATENESS_SHARE: f64 = 0.4;
-/// It is also off while the meter shows a mean overshoot of more than this share of the step.
-const MAX_OVERSHOOT_SHARE: f64 = 0.05;
-/// The weight of one pulse in those means, and in the trim.
-pub(super) const MEAN_WEIGHT: f64 = 0.25;
+/// An error below this share of the step is not worth a pulse. A reversal's tolerance is 0.5%.
+const MIN_ERROR_SHARE: f64 = 0.004;
+const MAX_PULSE_COUNT: u8 = 3;
+/// The weight of one reading in the trim.
 const TRIM_WEIGHT: f64 = 0.5;
+/// A step without a pulse takes this share off the trim, so that wrong readings do not end the pulses for ever.
+const TRIM_DECAY_SHARE: f64 = 0.1;
+const MAX_TRIM: f64 = 0.9;
 /// A register shows the power at the end of a pulse if the delay exceeds the lag by at most this share.
 const MAX_FRESH_DELAY_SHARE: f64 = 0.15;
-/// Only such a register may extend the pulses, by at most this share. A stale reading always looks like
-/// an undershoot.
+/// Only such a register may extend the lag, by at most this share. A stale reading always looks like an undershoot.
 const MAX_EXTENSION_SHARE: f64 = 0.25;
 /// One reading counts with at most this undershoot, as a share of the step.
 const MAX_UNDERSHOOT_SHARE: f64 = 0.08;
@@ -37,38 +44,66 @@ pub(super) struct Step {
     pub to: f64,
 }
 
-#[derive(Clone, Copy)]
-struct Pulse {
-    step: Step,
-    /// Zero for a pulse that only measures the timer.
+/// The distance in W by which a first-order lag trails its final value, while its input exceeds that by `extra`.
+#[derive(Clone, Copy, Default)]
+struct LagState {
+    time: Instant,
+    error: f64,
     extra: f64,
-    /// When the first write was given to the driver, until the driver has sent it.
-    unsent_since: Option<Instant>,
-    end_at: Instant,
-    /// The device's usual time for a write, which the trim covers.
-    write_interval: Duration,
+}
+
+impl LagState {
+    fn predict_error(self, time: Instant, lag_s: f64) -> f64 {
+        (self.error + self.extra) * (-(time - self.time).as_secs_f64() / lag_s).exp() - self.extra
+    }
+
+    fn advance(&mut self, now: Instant, lag_s: f64, added_error: f64) {
+        (self.error, self.time) = (self.predict_error(now, lag_s) + added_error, now);
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    Idle,
+    /// The write that starts or ends a pulse is due, or waits in the driver.
+    Unsent {
+        /// The step, if this is its first write.
+        added_error: f64,
+        /// When the timer was to end the previous pulse.
+        due_at: Option<Instant>,
+        extra: f64,
+    },
+    Holding {
+        end_at: Instant,
+    },
+}
+
+/// The end of a step's first pulse, at which a reading shows whether the lag is right.
+#[derive(Clone, Copy)]
+struct Checkpoint {
+    due_at: Instant,
+    /// The state at the pulse's start.
+    start: LagState,
 }
 
 pub(super) struct Overdrive {
-    lag_s: f64,
-    pulse: Option<Pulse>,
-    /// The previous pulse, until the reading at its end.
-    ended_pulse: Option<Pulse>,
-    /// The part of its overshoot that the counter pulse cancels, and that the trim therefore ignores.
-    late_overshoot: f64,
-    counter_pulse: Option<CounterPulse>,
-    /// The newest setpoint without its excess, its time, and the part of the changes without a pulse that
-    /// the lag then still withheld. Balancing makes such changes during a pulse too.
-    steady: f64,
-    steady_at: Instant,
-    withheld: f64,
-    is_register_fresh: bool,
-    /// Of the timer at the two newest pulses. The trim covers the smaller one, and a counter pulse the rest.
-    recent_latenesses: [Option<Duration>; 2],
-    mean_lateness_s: f64,
-    mean_overshoot: f64,
-    /// The share by which pulses are shortened, so that the meter shows the final value at their end.
+    profile_lag_s: f64,
+    /// The share by which the meter has shown the lag to be shorter than the profile's.
     trim: f64,
+    is_register_fresh: bool,
+    /// Negative at a site that hears setpoints before its neighbors.
+    pub flood_delay_s: f64,
+    timer: PulseTimer,
+    phase: Phase,
+    /// The newest step in W, and the pulses that it has had.
+    step_size: f64,
+    pulse_count: u8,
+    /// The response to the steps.
+    state: LagState,
+    /// The response to the other changes of `steady`, which is the newest setpoint without its excess. Balancing makes them.
+    drift: LagState,
+    steady: f64,
+    checkpoint: Option<Checkpoint>,
     /// That of the newest measured pulse, as a share of its step.
     previous_overshoot: f64,
 }
@@ -78,111 +113,165 @@ impl Overdrive {
     pub fn from_profile(profile: &InverterProfile) -> Option<Self> {
         let lag_s = profile.first_order_lag_s?;
         Some(Self {
-            lag_s,
-            pulse: None,
-            ended_pulse: None,
-            late_overshoot: 0.0,
-            counter_pulse: None,
+            profile_lag_s: lag_s,
+            trim: 0.0,
             is_register_fresh: profile.delay_s <= (1.0 + MAX_FRESH_DELAY_SHARE) * lag_s
                 && profile.refresh_s <= lag_s / 2.0,
+            flood_delay_s: 0.0,
+            timer: PulseTimer::default(),
+            phase: Phase::Idle,
+            step_size: 0.0,
+            pulse_count: 0,
+            state: LagState::default(),
+            drift: LagState::default(),
             steady: 0.0,
-            steady_at: Instant::default(),
-            withheld: 0.0,
-            recent_latenesses: [None; 2],
-            mean_lateness_s: 0.0,
-            mean_overshoot: 0.0,
-            trim: 0.0,
+            checkpoint: None,
             previous_overshoot: 0.0,
         })
     }
 
-    fn is_enabled(&self) -> bool {
-        let max_share = if self.is_register_fresh {
-            MAX_TRIMMED_LATENESS_SHARE
-        } else {
-            MAX_LATENESS_SHARE
-        };
-        self.mean_lateness_s <= max_share * self.lag_s && self.mean_overshoot <= MAX_OVERSHOOT_SHARE
+    #[cfg(test)]
+    pub fn assume_punctual_timer(&mut self) {
+        self.timer
+            .record_lateness(Duration::ZERO, self.profile_lag_s);
     }
 
-    /// Starts a pulse, unless the previous one is incomplete or the device cannot take two writes in time.
-    pub fn start_pulse(
+    fn get_lag_s(&self) -> f64 {
+        (1.0 - self.trim) * self.profile_lag_s
+    }
+
+    /// The step may interrupt an earlier one.
+    pub fn start_step(&mut self, step: Step) {
+        let size = step.to - step.from;
+        let unsent_size = match self.phase {
+            Phase::Unsent { added_error, .. } => added_error,
+            Phase::Idle | Phase::Holding { .. } => 0.0,
+        };
+        self.phase = Phase::Unsent {
+            added_error: unsent_size + size,
+            due_at: None,
+            extra: 0.0,
+        };
+        if self.pulse_count == 0 {
+            self.trim *= 1.0 - TRIM_DECAY_SHARE;
+        }
+        (self.step_size, self.pulse_count, self.checkpoint) = (size, 0, None);
+        self.steady += size;
+    }
+
+    /// Returns the power to add to a write of `steady` at `now`, and ends a pulse if that is due. The device needs
+    /// `write_interval` for each write.
+    pub fn poll_extra(
         &mut self,
         now: Instant,
-        step: Step,
+        steady: f64,
         limits: PowerRange,
         write_interval: Duration,
-    ) {
-        let size = step.to - step.from;
-        let extra = limits.clamp(step.to + EXTRA_SHARE * size) - step.to;
-        self.ended_pulse = None;
-        self.counter_pulse = None;
-        if self.pulse.take().is_some() || extra / size < MIN_EXTRA_SHARE {
-            return;
+    ) -> f64 {
+        let lag_s = self.get_lag_s();
+        self.drift.advance(now, lag_s, steady - self.steady);
+        self.steady = steady;
+        let (added_error, due_at) = match self.phase {
+            Phase::Idle => return 0.0,
+            Phase::Holding { end_at } if now < end_at => return self.state.extra,
+            Phase::Holding { end_at } => {
+                self.checkpoint = (self.pulse_count == 1).then_some(Checkpoint {
+                    due_at: end_at,
+                    start: self.state,
+                });
+                (0.0, Some(end_at))
+            }
+            Phase::Unsent {
+                added_error,
+                due_at,
+                ..
+            } => (added_error, due_at),
+        };
+        let error = self.state.predict_error(now, lag_s) + added_error;
+        let lateness = now - due_at.unwrap_or(now);
+        let extra = self.compute_extra(error, lateness, limits, write_interval);
+        self.phase = Phase::Unsent {
+            added_error,
+            due_at,
+            extra,
+        };
+        extra
+    }
+
+    /// Returns the largest excess that removes `error` no sooner than the next write can follow, or zero. The previous
+    /// pulse has ended `lateness` late.
+    fn compute_extra(
+        &self,
+        error: f64,
+        lateness: Duration,
+        limits: PowerRange,
+        write_interval: Duration,
+    ) -> f64 {
+        let (size, lag_s) = (self.step_size.abs(), self.get_lag_s());
+        if error.abs() <= MIN_ERROR_SHARE * size || self.pulse_count == MAX_PULSE_COUNT {
+            return 0.0;
         }
-        let duration_s = (1.0 - self.trim) * self.lag_s * (size / extra).ln_1p();
-        let duration = Duration::from_secs_f64(duration_s);
-        self.pulse = (duration > 2 * write_interval).then_some(Pulse {
-            step,
-            extra: if self.is_enabled() { extra } else { 0.0 },
-            unsent_since: Some(now),
-            end_at: now + duration,
-            write_interval,
-        });
-        if self.pulse.is_some_and(|pulse| pulse.extra != 0.0) {
-            self.steady += size;
+        let compute_gain = |hold: Duration| (hold.as_secs_f64() / lag_s).exp_m1().recip();
+        // After a stall, even another one at least halves the error.
+        let gain = compute_gain(self.timer.compute_min_hold(write_interval))
+            .min(compute_gain(HOLD_PER_LATENESS * lateness).max(MAX_EXTRA_SHARE));
+        let max_share = self.compute_max_share();
+        let extra = (gain * error).clamp(-max_share * size, max_share * size);
+        let extra = limits.clamp(self.steady + extra) - self.steady;
+        if extra / error < MIN_EXTRA_SHARE {
+            0.0
+        } else {
+            extra
         }
     }
 
-    /// Extends a pulse by the time for which its first write has waited.
+    /// Returns the share of the step by which a write may exceed the final one.
+    fn compute_max_share(&self) -> f64 {
+        let lag_s = self.get_lag_s();
+        let hold_s = lag_s * MEAN_EXTRA_SHARE.recip().ln_1p() - self.flood_delay_s;
+        let share = (hold_s.max(0.0) / lag_s).exp_m1().recip();
+        let proven_share = (self.timer.get_mean_deviation_s())
+            .filter(|_| self.previous_overshoot <= MAX_OVERSHOOT_SHARE)
+            .map_or(0.0, |deviation_s| MAX_OVERSHOOT_SHARE * lag_s / deviation_s);
+        share.clamp(
+            EARLY_EXTRA_SHARE,
+            proven_share.clamp(MEAN_EXTRA_SHARE, MAX_EXTRA_SHARE),
+        )
+    }
+
+    /// Takes a time at which the newest write is no longer waiting in the driver.
     pub fn handle_write_sent(&mut self, now: Instant) {
-        if let Some(pulse) = &mut self.pulse
-            && let Some(unsent_since) = pulse.unsent_since.take()
-        {
-            pulse.end_at += now - unsent_since;
+        let Phase::Unsent {
+            added_error,
+            due_at,
+            extra,
+        } = self.phase
+        else {
+            return;
+        };
+        let lag_s = self.get_lag_s();
+        self.state.advance(now, lag_s, added_error);
+        self.state.extra = extra;
+        let lateness = due_at.map(|due_at| now - due_at);
+        if let Some(lateness) = lateness.filter(|_| self.pulse_count == 1) {
+            self.timer.record_lateness(lateness, lag_s);
         }
-        self.counter_pulse
-            .take_if(|pulse| pulse.compute_overshoot() == 0.0);
-        if let Some(pulse) = &mut self.counter_pulse {
-            pulse.is_sent = true;
-        }
+        self.phase = if extra == 0.0 {
+            Phase::Idle
+        } else {
+            self.pulse_count += 1;
+            let hold_s = lag_s * (self.state.error / extra).max(0.0).ln_1p();
+            let hold = Duration::from_secs_f64(hold_s);
+            let lead = lateness.unwrap_or(self.timer.compute_usual_lateness());
+            Phase::Holding {
+                end_at: now + (hold - lead.min(hold / HOLD_PER_LATENESS)),
+            }
+        };
     }
 
-    fn compute_withheld(&self, now: Instant) -> f64 {
-        self.withheld * (-(now - self.steady_at).as_secs_f64() / self.lag_s).exp()
-    }
-
-    /// Returns the power to add to a write of `steady` at `now`, and ends the pulse if that is due.
-    pub fn poll_extra(&mut self, now: Instant, steady: f64) -> f64 {
-        self.withheld = self.compute_withheld(now) + steady - self.steady;
-        (self.steady, self.steady_at) = (steady, now);
-        if let Some(pulse) = self.pulse.take_if(|pulse| pulse.end_at <= now) {
-            // One pause of the process does not outweigh many pulses.
-            let lateness_s = (now - pulse.end_at).as_secs_f64().min(self.lag_s);
-            self.mean_lateness_s += MEAN_WEIGHT * (lateness_s - self.mean_lateness_s);
-            self.mean_overshoot *= 1.0 - MEAN_WEIGHT;
-            self.ended_pulse = Some(pulse).filter(|pulse| pulse.extra != 0.0);
-            let usual_lateness = self.recent_latenesses.into_iter().flatten().min();
-            self.recent_latenesses = [Some(now - pulse.end_at), self.recent_latenesses[0]];
-            self.counter_pulse = self.ended_pulse.map(|Pulse { step, extra, .. }| {
-                let due_at =
-                    pulse.end_at + pulse.write_interval + usual_lateness.unwrap_or_default();
-                CounterPulse::new(self.lag_s, step.to - step.from, extra, due_at)
-            });
-        }
-        if let Some(counter_pulse) = &mut self.counter_pulse
-            && let Some(extra) = counter_pulse.poll_extra(now)
-        {
-            self.late_overshoot = counter_pulse.compute_overshoot();
-            return extra;
-        }
-        self.counter_pulse = None;
-        self.pulse.map_or(0.0, |pulse| pulse.extra)
-    }
-
-    /// Whether the write that ends a pulse is waiting in the driver, so that its overshoot still grows.
-    pub fn is_end_unsent(&self) -> bool {
-        self.counter_pulse.is_some_and(|pulse| !pulse.is_sent)
+    /// Whether the newest write starts or ends a pulse and is waiting in the driver, so that its excess still changes.
+    pub fn is_write_unsent(&self) -> bool {
+        matches!(self.phase, Phase::Unsent { .. })
     }
 
     /// Takes a sign that the battery has not followed its setpoint, which explains any undershoot.
@@ -192,32 +281,38 @@ impl Overdrive {
     }
 
     pub fn get_end_time(&self) -> Option<Instant> {
-        (self.pulse.map(|pulse| pulse.end_at)).or_else(|| self.counter_pulse?.get_end_time())
+        match self.phase {
+            Phase::Holding { end_at } => Some(end_at),
+            Phase::Idle | Phase::Unsent { .. } => None,
+        }
     }
 
-    /// The poll accompanies the write that ends the pulse.
+    /// The poll accompanies the write that ends the first pulse.
     pub fn get_poll_time(&self) -> Option<Instant> {
-        self.ended_pulse.map(|pulse| pulse.end_at)
+        self.checkpoint.map(|checkpoint| checkpoint.due_at)
     }
 
-    /// Takes the setpoint that explains a reading, and the error of that value.
-    pub fn handle_reading(&mut self, now: Instant, setpoint: Option<f64>, error: f64) {
-        let Some((Pulse { step, extra, .. }, setpoint)) = self.ended_pulse.take().zip(setpoint)
+    /// Takes the setpoint that explains a reading of `sampled_at`, and the error of that value.
+    pub fn handle_reading(&mut self, sampled_at: Instant, setpoint: Option<f64>, error: f64) {
+        let Some((Checkpoint { start, .. }, setpoint)) = self.checkpoint.take().zip(setpoint)
         else {
             return;
         };
-        let size = step.to - step.from;
-        if MIN_SIGNAL_RATIO * error < extra.abs() {
-            let expected = self.steady - self.compute_withheld(now) + self.late_overshoot;
-            let measured = ((setpoint - expected) / size).max(-MAX_UNDERSHOOT_SHARE);
-            // A lost write, a pause or a new limit also looks like an undershoot, but of one pulse only.
-            let previous = std::mem::replace(&mut self.previous_overshoot, measured);
-            let overshoot = measured.max(previous.min(0.0));
-            let excess = overshoot * (size / extra) / (size / extra).ln_1p();
-            let min_trim = -f64::from(self.is_register_fresh) * MAX_EXTENSION_SHARE;
-            self.trim = (self.trim + TRIM_WEIGHT * excess).clamp(min_trim, 1.0);
-            self.mean_overshoot +=
-                MEAN_WEIGHT * (overshoot + self.late_overshoot / size).clamp(0.0, EXTRA_SHARE);
+        if sampled_at < self.state.time || start.extra.abs() <= MIN_SIGNAL_RATIO * error {
+            return;
         }
+        let lag_s = self.get_lag_s();
+        let [step_error, drift_error] =
+            [self.state, self.drift].map(|state| state.predict_error(sampled_at, lag_s));
+        let expected = self.steady - step_error - drift_error;
+        let measured = ((setpoint - expected) / self.step_size).max(-MAX_UNDERSHOOT_SHARE);
+        // A lost write, a new limit or a stall just before a write looks like a wrong lag, but at one pulse only.
+        let previous = std::mem::replace(&mut self.previous_overshoot, measured);
+        let overshoot = measured.clamp(previous.min(0.0), previous.max(0.0));
+        // The overshoot per share by which the lag is shorter.
+        let sensitivity =
+            start.extra / self.step_size * (self.step_size / start.extra).abs().ln_1p();
+        let min_trim = -f64::from(self.is_register_fresh) * MAX_EXTENSION_SHARE;
+        self.trim = (self.trim + TRIM_WEIGHT * overshoot / sensitivity).clamp(min_trim, MAX_TRIM);
     }
 }

@@ -1,18 +1,18 @@
 //! Shapes the steps of an inverter whose lag is not of first order, by two writes before the final value.
 //!
 //! With a fitted lag of second order, the first exceeds that value and the second brakes, so that the power arrives early
-//! and at rest. Otherwise, or while the writes are late, they only cancel a measured overshoot: the first withholds as much
+//! and at rest. Otherwise, or if no such writes fit the limits, they only cancel a measured overshoot: the first withholds as much
 //! as the power will overshoot, and the final one adds it at the peak. This is posicast control.
 
-use super::overdrive::{EXTRA_SHARE, MAX_LATENESS_SHARE, MEAN_WEIGHT, Step};
+use super::overdrive::{MEAN_EXTRA_SHARE, Step};
+use super::pulse_timer::{MAX_HOLD_LAG_COUNT, PulseTimer};
 use crate::limits::PowerRange;
 use nexbridge_types::Instant;
 use nexbridge_types::inverter::{InverterProfile, Overshoot, SecondOrderLag};
 use std::time::Duration;
 
-/// The shortest hold that keeps both writes within their bounds is searched in these steps, up to this many lags.
+/// The shortest hold that keeps both writes within their bounds is searched in steps of this share of the lag.
 const HOLD_STEP_SHARE: f64 = 0.02;
-const MAX_HOLD_LAG_COUNT: f64 = 3.0;
 
 #[derive(Clone, Copy)]
 struct Stage {
@@ -28,7 +28,7 @@ pub(super) struct StepShaper {
     lag: Option<SecondOrderLag>,
     overshoot: Option<Overshoot>,
     stage: Option<Stage>,
-    mean_lateness_s: f64,
+    timer: PulseTimer,
 }
 
 impl StepShaper {
@@ -38,7 +38,7 @@ impl StepShaper {
             lag: profile.second_order_lag,
             overshoot: profile.overshoot,
             stage: None,
-            mean_lateness_s: 0.0,
+            timer: PulseTimer::default(),
         })
     }
 
@@ -83,9 +83,7 @@ impl StepShaper {
         limits: PowerRange,
         write_interval: Duration,
     ) -> Option<([f64; 2], Duration)> {
-        if self.mean_lateness_s > MAX_LATENESS_SHARE * lag.lag_s {
-            return None;
-        }
+        let min_hold = self.timer.compute_min_hold(write_interval);
         let size = step.to - step.from;
         let mut hold_counts = 1..=(MAX_HOLD_LAG_COUNT / HOLD_STEP_SHARE) as u32;
         hold_counts.find_map(|count| {
@@ -93,9 +91,9 @@ impl StepShaper {
             let shares = lag.compute_deadbeat_shares(hold.as_secs_f64());
             let is_allowed = |share: f64| {
                 let setpoint = step.to + share * size;
-                share.abs() <= EXTRA_SHARE && limits.clamp(setpoint) == setpoint
+                share.abs() <= MEAN_EXTRA_SHARE && limits.clamp(setpoint) == setpoint
             };
-            (hold > 2 * write_interval && shares.into_iter().all(is_allowed))
+            (hold >= min_hold && shares.into_iter().all(is_allowed))
                 .then_some((shares.map(|share| share * size), hold))
         })
     }
@@ -112,10 +110,8 @@ impl StepShaper {
     /// Returns the power to add to a write at `now`.
     pub fn poll_extra(&mut self, now: Instant) -> f64 {
         if let Some(stage) = self.stage.take_if(|stage| stage.end_at <= now) {
-            // One pause of the process does not outweigh many steps.
             let lag_s = self.lag.map_or(0.0, |lag| lag.lag_s);
-            let lateness_s = (now - stage.end_at).as_secs_f64().min(lag_s);
-            self.mean_lateness_s += MEAN_WEIGHT * (lateness_s - self.mean_lateness_s);
+            self.timer.record_lateness(now - stage.end_at, lag_s);
             self.stage = stage.next.map(|(extra, duration)| Stage {
                 extra,
                 end_at: now + duration,

@@ -1,6 +1,7 @@
 //! One site or gateway: its state, its timers and its local inputs.
 
 mod delivery;
+mod flood_delay;
 mod inlet;
 mod integrity;
 mod levels;
@@ -72,6 +73,7 @@ pub struct Node {
     sealed_messages: sealed::SealedMessages,
     rounds: Rounds,
     command: Command,
+    flood_delay: flood_delay::FloodDelay,
     /// A message has a channel; every other event goes to all services.
     events: VecDeque<(Option<Channel>, ServiceEvent)>,
     /// Bit `i` is set if link `i` may have something to send or a changed timer. A process wakes with
@@ -123,6 +125,7 @@ impl Node {
             command: Command::new(
                 (!id.is_gateway()).then(|| Controller::new(manifest.member.nameplate)),
             ),
+            flood_delay: Default::default(),
             events: VecDeque::new(),
             pending_links: 0,
             link_timeouts: Vec::new(),
@@ -406,6 +409,10 @@ impl Node {
     }
 
     fn handle_new_setpoint(&mut self, now: Instant) {
+        let delay_s = self.flood_delay.start_flood(now);
+        if let Some(controller) = &mut self.command.controller {
+            controller.get_device_mut().set_flood_delay(delay_s);
+        }
         self.command.handle_setpoint(now);
         (self.rounds).handle_command(now, &self.command, &self.manifest.parameters);
         self.mark_all_links_pending();

@@ -104,6 +104,7 @@ impl Node {
             }
             self.handle_frame(now, link_index, frame, is_request)?;
         }
+        self.measure_flood_delay(now, link_index, sent_at);
         Ok(())
     }
 

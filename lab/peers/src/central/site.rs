@@ -59,9 +59,7 @@ impl SiteState {
     }
 
     fn build_report(&mut self, now: Instant, round: u64) -> SiteReport {
-        self.battery.advance(now);
-        let reading = self.battery.get_reading(self.offset);
-        self.controller.handle_reading(now, reading);
+        self.poll_battery(now);
         let target = self.setpoint.unwrap_or_default();
         let request = OfferRequest {
             unit: self.unit,
@@ -111,12 +109,9 @@ impl SiteState {
     }
 
     fn write_power(&mut self, now: Instant) {
-        let Some(power) = self
-            .setpoint
-            .and_then(|setpoint| self.controller.poll_write(now, setpoint))
-        else {
-            return;
-        };
+        let power = (self.setpoint).and_then(|setpoint| self.controller.poll_write(now, setpoint));
+        self.controller.get_device_mut().handle_write_sent(now);
+        let Some(power) = power else { return };
         if self.is_dead {
             return;
         }
@@ -126,6 +121,15 @@ impl SiteState {
             site_index: self.site_index,
             power,
         });
+        if (self.controller.get_next_poll_time()).is_some_and(|time| time <= now) {
+            self.poll_battery(now);
+        }
+    }
+
+    fn poll_battery(&mut self, now: Instant) {
+        self.battery.advance(now);
+        let reading = self.battery.get_reading(self.offset);
+        self.controller.handle_reading(now, reading);
     }
 }
 

@@ -108,7 +108,8 @@ fn commission_filter(mut filter: Filter, seed: u64) -> InverterProfile {
     unreachable!("the times do not end");
 }
 
-/// Returns the power in each tick of the first step, as a share of the final one. No reading has trimmed its pulse yet.
+/// Returns the power in each tick of a step, as a share of the final one. The site is a hop behind its neighbors,
+/// and no reading has trimmed its pulse yet.
 fn record_step(
     inverter: Inverter,
     profile: InverterProfile,
@@ -116,11 +117,16 @@ fn record_step(
     lateness: Duration,
 ) -> Vec<f64> {
     let mut bench = Bench::new(build_parameters(inverter, 1), Some(profile));
+    if let Some(overdrive) = &mut bench.device.overdrive {
+        overdrive.assume_punctual_timer();
+        overdrive.flood_delay_s = HOP_TIME_S;
+    }
     let initial_w = bench.get_power();
     bench.timer_lateness = lateness;
     bench.set_share(STEP);
     let mut powers_w = Vec::new();
-    bench.measure_time_until(1.2, |bench| {
+    // Each of up to three pulses ends late.
+    bench.measure_time_until(1.2 + 3.0 * lateness.as_secs_f64(), |bench| {
         powers_w.push(filter(bench.get_power() - initial_w));
         true
     });

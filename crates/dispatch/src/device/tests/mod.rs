@@ -14,6 +14,8 @@ use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, Power, SecretK
 use std::time::Duration;
 
 const RATING: f64 = 1e6;
+/// That of the reference links.
+const HOP_TIME_S: f64 = 0.022;
 const TICK: Duration = Duration::from_millis(1);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(375);
 const POLL_INTERVAL: Duration = Duration::from_millis(1_125);
@@ -142,7 +144,21 @@ impl Bench {
         self.device.get_condition(self.now)
     }
 
+    /// The device's own timer also fires between two ticks.
     fn run_tick(&mut self) {
+        let tick_end = self.now + TICK;
+        self.run_pass();
+        let timer_at = (self.device.get_next_write_time()).map(|time| time + self.timer_lateness);
+        if let Some(time) = timer_at.filter(|time| self.now < *time && *time < tick_end) {
+            self.now = time;
+            self.model.advance(time);
+            self.run_pass();
+        }
+        self.now = tick_end;
+        self.model.advance(tick_end);
+    }
+
+    fn run_pass(&mut self) {
         let now = self.now;
         let is_timer_late = (self.device.get_next_write_time())
             .is_some_and(|time| (time..time + self.timer_lateness).contains(&now));
@@ -169,8 +185,6 @@ impl Bench {
                 self.polled_at = now;
             }
         }
-        self.now += TICK;
-        self.model.advance(self.now);
     }
 
     fn run(&mut self, duration_s: f64) {

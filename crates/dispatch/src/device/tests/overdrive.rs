@@ -35,6 +35,25 @@ fn reversal_takes_a_third_of_the_time_with_a_profile_and_without_overshoot() {
 }
 
 #[test]
+fn site_ends_its_pulse_with_its_neighbors_only_if_its_timer_is_precise() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    for delay_s in [-HOP_TIME_S, 0.0, HOP_TIME_S] {
+        bench.device.set_flood_delay(delay_s);
+        let (time_s, overshoot) = measure_reversals(&mut bench, 2)[1];
+        assert!(
+            (delay_s + time_s - 0.079).abs() < 0.002 && overshoot < 0.001,
+            "{time_s} s at a delay of {delay_s} s, overshoot {overshoot}"
+        );
+    }
+    for lateness_ms in [0, 6, 0, 6, 0, 6, 0] {
+        bench.timer_lateness = Duration::from_millis(lateness_ms);
+        measure_reversals(&mut bench, 1);
+    }
+    let (time_s, _) = measure_reversals(&mut bench, 1)[0];
+    assert!(time_s > 0.075, "{time_s} s");
+}
+
+#[test]
 fn wrong_lag_is_never_slower_than_no_overdrive_and_its_overshoot_ends() {
     for lag_s in [0.02, 0.035, 0.045, 0.055, 0.07] {
         let parameters = build_parameters(
@@ -48,7 +67,6 @@ fn wrong_lag_is_never_slower_than_no_overdrive_and_its_overshoot_ends() {
         let results = measure_reversals(&mut bench, 12);
         println!("lag {lag_s} s: {results:.3?}");
         assert!(results.iter().all(|(_, overshoot)| *overshoot < 0.5));
-        // The timer counts milliseconds, each of which adds half the command per lag.
         let max_overshoot = 0.0005 / lag_s;
         for (time_s, overshoot) in &results[8..] {
             assert!(
@@ -89,7 +107,7 @@ fn one_late_timer_is_countered_and_does_not_shorten_the_next_pulse() {
 }
 
 #[test]
-fn counter_pulse_grows_while_its_write_waits_in_the_driver() {
+fn correction_grows_while_its_write_waits_in_the_driver() {
     let mut bench = Bench::commission(Inverter::IDEAL);
     bench.set_share(0.4);
     bench.run(0.01);
@@ -100,23 +118,56 @@ fn counter_pulse_grows_while_its_write_waits_in_the_driver() {
     let sent_at = end_at + Duration::from_millis(10);
     assert!(device.poll_write(sent_at, assigned, false).unwrap() < steady);
     device.handle_write_sent(sent_at);
-    let end_at = device.get_next_write_time().unwrap();
+    // The timer is set early by the lateness of the previous write.
+    let end_at = device.get_next_write_time().unwrap() + Duration::from_millis(10);
     assert_eq!(device.poll_write(end_at, assigned, false), Some(steady));
 }
 
 #[test]
-fn late_timer_disables_overdrive_until_it_is_punctual_again() {
+fn late_timer_shrinks_the_pulses_until_it_is_punctual_again() {
+    for lateness_ms in [30, 100] {
+        let mut bench = Bench::commission(Inverter::IDEAL);
+        bench.timer_lateness = Duration::from_millis(lateness_ms);
+        for (time_s, overshoot) in measure_reversals(&mut bench, 24).split_off(20) {
+            println!("{lateness_ms} ms: {time_s} s, overshoot {overshoot}");
+            let is_calm = lateness_ms > 30 || time_s < UNAIDED_TIME_S && overshoot < 0.01;
+            assert!(is_calm && overshoot < 0.1);
+        }
+        bench.timer_lateness = Duration::ZERO;
+        let (time_s, _) = measure_reversals(&mut bench, 50)[49];
+        assert!(time_s < 0.085, "{time_s} s");
+    }
+}
+
+/// The device's write interval is half of the shortest hold, which the pulse then has.
+#[test]
+fn device_that_takes_a_write_every_50_ms_gets_a_longer_pulse() {
     let mut bench = Bench::commission(Inverter::IDEAL);
-    bench.timer_lateness = Duration::from_millis(30);
-    for (time_s, overshoot) in measure_reversals(&mut bench, 8).split_off(4) {
+    bench.alter_reading = |reading| reading.write_interval = Duration::from_millis(50);
+    bench.run(10.0);
+    for (time_s, overshoot) in measure_reversals(&mut bench, 3) {
         assert!(
-            (time_s - UNAIDED_TIME_S).abs() < 0.002 && overshoot < 1e-4,
-            "{time_s} s"
+            (0.095..0.105).contains(&time_s) && overshoot < 0.01,
+            "{time_s} s, overshoot {overshoot}"
         );
     }
-    bench.timer_lateness = Duration::ZERO;
-    let (time_s, _) = measure_reversals(&mut bench, 30)[29];
-    assert!(time_s < 0.1, "{time_s} s");
+}
+
+#[test]
+fn step_that_interrupts_a_pulse_does_not_overshoot() {
+    for delay_s in [0.01, 0.03, 0.05] {
+        let mut bench = Bench::commission(Inverter::IDEAL);
+        measure_reversals(&mut bench, 2);
+        bench.set_share(COMMAND);
+        bench.run(delay_s);
+        bench.set_share(-COMMAND);
+        let time_s = bench.measure_time_until(1.0, |bench| {
+            let share = bench.get_power() / (COMMAND * RATING);
+            assert!(share > -1.02, "power is {share} times COMMAND");
+            share < -0.99
+        });
+        assert!(time_s < 0.085, "{time_s} s after a delay of {delay_s} s");
+    }
 }
 
 #[test]
@@ -130,8 +181,12 @@ fn device_that_takes_writes_slowly_gets_no_pulse() {
 
 #[test]
 fn crash_between_the_two_writes_leaves_a_bounded_excess_until_the_revert() {
-    for (share, expected_peak) in [(0.4, 0.5), (0.9, 1.0)] {
+    for (share, delay_s, expected_peak) in [(0.4, 0.0, 0.5), (0.9, 0.0, 1.0), (0.4, 1.0, 0.6)] {
         let mut bench = Bench::commission(Inverter::IDEAL);
+        bench.device.set_flood_delay(delay_s);
+        measure_reversals(&mut bench, 1);
+        bench.set_share(0.0);
+        bench.run(2.0);
         bench.set_share(share);
         bench.run(0.01);
         let revert_at = bench.written_at + nexbridge_battery::REVERT_TIMEOUT;
@@ -178,14 +233,15 @@ fn one_reading_of_an_undershoot_does_not_extend_the_next_pulse() {
 
 #[test]
 fn pulse_starts_when_its_write_is_sent() {
-    let mut bench = Bench::commission(Inverter::IDEAL);
-    bench.set_share(COMMAND);
-    let assigned = Power(bench.get_assignment() as i64);
-    bench.device.poll_write(bench.now, assigned, false).unwrap();
-    let end_at = bench.device.get_next_write_time().unwrap();
-    let delay = Duration::from_millis(30);
-    bench.device.handle_write_sent(bench.now + delay);
-    assert_eq!(bench.device.get_next_write_time(), Some(end_at + delay));
+    let [end_at, delayed_end_at] = [0, 30].map(|delay_ms| {
+        let mut bench = Bench::commission(Inverter::IDEAL);
+        bench.set_share(COMMAND);
+        let assigned = Power(bench.get_assignment() as i64);
+        bench.device.poll_write(bench.now, assigned, false).unwrap();
+        (bench.device).handle_write_sent(bench.now + Duration::from_millis(delay_ms));
+        bench.device.get_next_write_time().unwrap()
+    });
+    assert_eq!(delayed_end_at, end_at + Duration::from_millis(30));
 }
 
 #[test]

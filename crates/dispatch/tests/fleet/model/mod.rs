@@ -222,8 +222,8 @@ impl Fleet {
             .poll_write(now, site.target.unwrap_or_default())
         {
             self.bank.set_power(index, now, power);
-            site.controller.get_device_mut().handle_write_sent(now);
         }
+        site.controller.get_device_mut().handle_write_sent(now);
         site.next_write_at = Some(site.controller.get_next_write_time());
     }
 
