@@ -75,6 +75,7 @@ fn describe_frame(frame: &Frame) -> Value {
             json!({ "type": "setpoint_acknowledgement", "sequence": id.sequence })
         }
         Frame::SetpointRequest => json!({ "type": "setpoint_request" }),
+        Frame::SetpointCopyRequest => json!({ "type": "setpoint_copy_request" }),
         Frame::Unknown(frame) => json!({ "type": "unknown", "tag": frame.tag }),
         Frame::Segment(segment) => json!({
             "type": "segment",

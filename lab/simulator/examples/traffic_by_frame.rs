@@ -49,6 +49,7 @@ fn classify_frame(frame: &Frame) -> String {
         Frame::Mean(_) => "mean".into(),
         Frame::Diffusion(_) => "diffusion".into(),
         Frame::SetpointRequest => "setpoint request".into(),
+        Frame::SetpointCopyRequest => "setpoint copy request".into(),
         Frame::Unknown(_) => "unknown".into(),
         Frame::SiteClock(_) => "site clock".into(),
     }

@@ -1,7 +1,7 @@
 //! One site or gateway: its state, its timers and its local inputs.
 
 mod delivery;
-mod flood_delay;
+mod flood_timing;
 mod inlet;
 mod integrity;
 mod levels;
@@ -73,7 +73,7 @@ pub struct Node {
     sealed_messages: sealed::SealedMessages,
     rounds: Rounds,
     command: Command,
-    flood_delay: flood_delay::FloodDelay,
+    flood_timing: flood_timing::FloodTiming,
     /// A message has a channel; every other event goes to all services.
     events: VecDeque<(Option<Channel>, ServiceEvent)>,
     /// Bit `i` is set if link `i` may have something to send or a changed timer. A process wakes with
@@ -125,7 +125,7 @@ impl Node {
             command: Command::new(
                 (!id.is_gateway()).then(|| Controller::new(manifest.member.nameplate)),
             ),
-            flood_delay: Default::default(),
+            flood_timing: Default::default(),
             events: VecDeque::new(),
             pending_links: 0,
             link_timeouts: Vec::new(),
@@ -409,7 +409,7 @@ impl Node {
     }
 
     fn handle_new_setpoint(&mut self, now: Instant) {
-        let delay_s = self.flood_delay.start_flood(now);
+        let delay_s = self.flood_timing.start_flood(now);
         if let Some(controller) = &mut self.command.controller {
             controller.get_device_mut().set_flood_delay(delay_s);
         }

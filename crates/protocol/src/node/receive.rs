@@ -83,6 +83,7 @@ impl Node {
             is_request,
             ..
         } = LinkHeader::decode(&mut plaintext)?;
+        let mut has_setpoint_frame = false;
         while !plaintext.is_empty() {
             let mut frame = Frame::decode(&mut plaintext)?;
             // A datagram on a down link may have waited for any time, so it only advances open gathers and leases.
@@ -102,9 +103,10 @@ impl Node {
                     .estimate_transit(now, sent_at);
                 hint.time.0 = hint.time.0.saturating_add(transit.as_millis() as u64);
             }
+            has_setpoint_frame |= matches!(frame, Frame::Setpoint { .. });
             self.handle_frame(now, link_index, frame, is_request)?;
         }
-        self.measure_flood_delay(now, link_index, sent_at);
+        self.measure_flood(now, link_index, sent_at, has_setpoint_frame);
         Ok(())
     }
 
@@ -176,6 +178,7 @@ impl Node {
             Frame::SetpointAcknowledgement(id) => (self.command.flood)
                 .handle_acknowledgement(&mut self.neighbors[link_index].flood, id),
             Frame::SetpointRequest => self.neighbors[link_index].flood.handle_request(),
+            Frame::SetpointCopyRequest => self.flood_timing.handle_copy_request(link_index),
             Frame::Mean(frame) => self.rounds.ratio.handle_mean_frame(link_index, frame),
             Frame::Diffusion(frame) => self.rounds.ratio.handle_diffusion_frame(link_index, frame),
             Frame::TimeHint(hint) => self.rounds.clock.handle_hint(now, peer, hint),

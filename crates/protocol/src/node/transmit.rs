@@ -107,6 +107,7 @@ impl Node {
             #[cfg(feature = "frame-filter")]
             let frame = (self.flood_filter)(frame);
             frame.encode(output);
+            self.extend_flood_frame(link_index, &frame, output);
         }
         self.write_epoch_frames(now, link_index, output);
         let neighbor = &mut self.neighbors[link_index];

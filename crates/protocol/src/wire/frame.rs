@@ -26,6 +26,7 @@ const MESSAGE_TAG: u8 = 0x06;
 const SEGMENT_TAG: u8 = 0x07;
 const STREAM_ACKNOWLEDGEMENT_TAG: u8 = 0x08;
 const SETPOINT_REQUEST_TAG: u8 = 0x09;
+const SETPOINT_COPY_REQUEST_TAG: u8 = 0x0a;
 const TIME_HINT_TAG: u8 = 0x10;
 const SITE_CLOCK_TAG: u8 = 0x11;
 const MEAN_TAG: u8 = 0x20;
@@ -82,6 +83,8 @@ pub enum Frame<'a> {
     SetpointAcknowledgement(SetpointId),
     /// The sender has dropped its setpoint, and holds none.
     SetpointRequest,
+    /// The sender is to get the next setpoint in two datagrams.
+    SetpointCopyRequest,
     Message {
         channel: Channel,
         payload: &'a [u8],
@@ -145,6 +148,7 @@ impl<'a> Frame<'a> {
                 });
             }
             Self::SetpointRequest => encode_record(SETPOINT_REQUEST_TAG, output, |_| {}),
+            Self::SetpointCopyRequest => encode_record(SETPOINT_COPY_REQUEST_TAG, output, |_| {}),
             Self::Message { channel, payload } => encode_record(MESSAGE_TAG, output, |body| {
                 encode_value(channel, body);
                 body.put_slice(payload);
@@ -190,6 +194,7 @@ impl<'a> Frame<'a> {
                 signature_prefix: body.try_get_u32_le()?,
             }),
             SETPOINT_REQUEST_TAG => Self::SetpointRequest,
+            SETPOINT_COPY_REQUEST_TAG => Self::SetpointCopyRequest,
             MESSAGE_TAG => Self::Message {
                 channel: decode_value(body)?,
                 payload: check_payload_length(body)?,

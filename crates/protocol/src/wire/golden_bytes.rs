@@ -50,6 +50,7 @@ fn frames_are_unchanged() {
             signature_prefix: 2,
         }),
         Frame::SetpointRequest,
+        Frame::SetpointCopyRequest,
         Frame::Message {
             channel: Channel::Stop,
             payload: &[7],

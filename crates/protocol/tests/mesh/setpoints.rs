@@ -1,8 +1,11 @@
 //! Ordering, expiry and hand-over of the command.
 
 use crate::network::{Network, OPERATOR, SITE_RATING, build_ring_manifest};
-use nexbridge_protocol::SetpointError;
+use nexbridge_protocol::wire::datagram::LinkHeader;
+use nexbridge_protocol::wire::frame::Frame;
+use nexbridge_protocol::{Direction, SetpointError};
 use nexbridge_types::{GatewaySet, Power, SecretKey, ServiceOutput, Setpoint, Signed, StopState};
+use std::sync::{Arc, Mutex};
 
 #[test]
 fn setpoint_is_clamped_to_the_fleet_and_expires_despite_restarts() {
@@ -403,4 +406,28 @@ fn starting_sites_wait_only_for_a_published_revision() {
         network.run_for(3.0);
         network.assert_power(0..6, expected_w);
     }
+}
+
+/// On a ring of six with one gateway, only the opposite site has two neighbors that bring it a setpoint together.
+#[test]
+fn only_a_site_that_depends_on_one_neighbor_gets_each_setpoint_twice() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    let counts = [1, 2, 3, 4].map(|sequence| {
+        let setpoint = network.build_setpoint(sequence, 100_000, 10_000);
+        let counts = Arc::new(Mutex::new([0; 6]));
+        for (index, host) in network.hosts[..6].iter_mut().enumerate() {
+            let counts = counts.clone();
+            (host.node).set_plaintext_tap(Box::new(move |_, _, direction, plaintext| {
+                let frame = Frame::decode(&mut &plaintext[LinkHeader::LENGTH..]);
+                if direction == Direction::Received && matches!(frame, Ok(Frame::Setpoint { .. })) {
+                    counts.lock().unwrap()[index] += 1;
+                }
+            }));
+        }
+        network.submit_setpoint(6, setpoint);
+        network.run_for(1.0);
+        *counts.lock().unwrap()
+    });
+    assert_eq!(counts[..2], [[1, 1, 1, 2, 1, 1]; 2]);
+    assert_eq!(counts[2..], [[2; 6]; 2]);
 }
