@@ -128,3 +128,46 @@ In campaign seeds 567, 801 and 913 a reversal overshot by 1 to 6% of the command
 pause. Its reading showed an undershoot, and one such reading extends the next pulse by a tenth. An undershoot now counts only as far as the
 previous pulse had one too, and a correction or a gap in the readings discards the extension. Those seeds pass. A true lag that exceeds the
 profile's takes one more pulse to learn.
+
+## A deadbeat step from the times of the writes
+
+The pulse above was open loop: one length, a counter pulse for lateness, and a switch that ended overdrive at a mean lateness of 20 ms or a write
+interval of 40 ms. Now a model of the lag follows the times at which writes leave the driver. Each write gets the largest excess that removes the
+model's error no sooner than the next write can follow, so lateness and slow devices lengthen the pulse and no switch remains.
+
+Simulated, 4,000 sites (the grid: 2,869), 17 reversals from an unbalanced start, seeds 43011 to 43014. The *stuck excess* is the largest mean excess of
+the sites' setpoints at one instant, as a share of the command. Sites that die at that instant hold their part of it for 2 s.
+
+| Response: p50, slowest (s) | Ideal | Mobile | Grid | Field | Stuck excess: ideal, grid |
+|---|---|---|---|---|---|
+| Before, 25% (ideal: seed 43001) | 0.16, 0.16 | 0.55, 0.57 | 0.19, 0.22 | 0.28, 0.30 | 50%, 41% |
+| 50% at every site | 0.14, 0.15 | 0.54, 0.55 | 0.18, 0.22 | 0.28, 0.30 | **94%**, 64% |
+| **By the site's delay behind its neighbors, 10 to 50%** | 0.15, 0.16 | 0.54, 0.56 | 0.19, 0.21 | 0.28, 0.30 | 52%, 51% |
+
+The slowest ideal response is a run's first reversal, for which the delays are not measured well yet.
+
+**A larger excess everywhere was rejected for its cost under faults.** It stays within the 10% that a stall of a tenth of the fleet may cause, but a fifth of the
+sites that die in their pulse would put the fleet 20% beyond the command for 2 s instead of 10%. The survivors cannot bound that without delivering less than their share.
+No device feature ends a pulse by itself: a revert timer counts whole seconds, and one that reverts to the final value would hold that for ever.
+
+Only the last sites decide the response, so only they need the larger excess. A site cannot know the fleet's distribution, but its neighbors forward or acknowledge
+a setpoint as soon as they have it. It shortens its pulse by its mean delay behind them. That delay is antisymmetric on every link, so the mean excess barely changes.
+
+### On a busy host
+
+500 processes on 4 cores of a contended machine, 27 reversals 1.27 s apart, one run each. Equal runs differ by about 10 ms in the mean.
+These had 50% at every site whose timer allowed it.
+
+| Guard | Mean response (ms) | Largest overshoot |
+|---|---|---|
+| The earlier overdrive | 229 | 5% |
+| A hold of four times the second largest of eight latenesses, as in the study | 234, 246 | 14%, 11% |
+| **Four times the mean lateness, and over 25% only if the jitter is below 1 ms** | 218 | 6% |
+
+I expected the recent peak to predict the next lateness. It does not: the median is 0 ms and the 90th percentile 1 to 124 ms, depending on whether that
+setpoint meets an epoch. The peak rule took a tenth of the sites down to an excess of 5%, whose tail cost more than it saved, and let the others overshoot.
+
+A site that is preempted between its clock reading and its write sees an overshoot of up to 12% that the lag did not cause. So an overshoot too now counts only as far as the
+previous pulse had one.
+
+The second-order pulse stays at 25%. At 35% it settled 12 to 14 ms sooner, but five lags of 20 ms overshot by 1.7% of the step, and a stall by 45%.

@@ -110,3 +110,20 @@ CPUs waited 61, 18 and 9 s for their host. The simulation has 1,000 sites, and a
 P1 held in every run. At 10% loss and in bursts of 1 s, the simulated responses of all four rules were within 10 ms of each other.
 The wide margin delays recoveries by 0.3 s. The medians of both narrow rules lie within the range of the present one, and they gained nothing
 on the least contended host, so neither was adopted. The last rule deserves a longer comparison.
+
+## A copy on request
+
+A copy pays where a loss costs much, which is where the site has no second source. Only the receiver knows that. A site that no second neighbor has
+reached within 40 ms asks its source for two copies of the next setpoint, in two bytes beside its acknowledgement. The sender's retransmission timeout would
+have been the wrong test: it is short on the grid's tree-like links, which gain as much as mobile ones.
+
+Simulated, 17 reversals, on top of [the pulses by delay](overdrive.md#a-deadbeat-step-from-the-times-of-the-writes):
+
+| Response: p50, slowest (s); datagrams per site and second | Without | With |
+|---|---|---|
+| Random mesh, 4,000 sites | 0.15, 0.16; 23.3 | 0.15, 0.16; 23.1 |
+| The same on mobile links | 0.54, 0.56; 21.1 | 0.51, 0.55; 20.3 |
+| The grid | 0.19, 0.21; 12.0 | 0.17, 0.19; 12.2 |
+
+The differences in datagrams are those of redrawn losses. A run's first two setpoints have no copies, and are its slowest. The emulator draws each copy's loss and
+jitter independently. A real queue delays both, and a burst drops both, so real links will gain less.
