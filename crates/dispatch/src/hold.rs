@@ -4,33 +4,54 @@ use crate::timing::INSTANT_MARGIN;
 use nexbridge_types::{Instant, Power};
 
 /// The number of losses that a lease can state.
-pub const HOLD_COUNT: usize = 2;
+pub const HOLD_COUNT: usize = 4;
+/// No write exceeds the final value of a step by more than this share of the step. A site that dies meanwhile holds it.
+pub const MAX_STEP_EXCESS_SHARE: f64 = 0.5;
 
 /// Half of the tolerance.
 const MAX_EXCESS_SHARE: f64 = 0.005;
 
-/// The summed power of the sites of one loss. It ends at an unknown instant from `earliest_end` to `latest_end`.
+/// The summed power of the sites of one loss. It is from `lowest_power` to `highest_power`, and ends at an unknown
+/// instant from `earliest_end` to `latest_end`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Hold {
-    pub power: Power,
-    /// The last command that the lost sites have followed.
+    /// Identifies the loss in successive announcements. It is zero if there is none.
+    pub id: u8,
+    pub lowest_power: Power,
+    pub highest_power: Power,
+    /// The last command that the lost sites may have followed.
     pub command: Power,
     pub earliest_end: Instant,
     pub latest_end: Instant,
 }
 
 impl Hold {
-    /// Returns the instant at which the survivors replace `power`. If the true end is any other one, the fleet is
+    /// Returns the hold with the range that `powers` span.
+    pub fn with_powers(self, [first, second]: [Power; 2]) -> Self {
+        Self {
+            lowest_power: first.min(second),
+            highest_power: first.max(second),
+            ..self
+        }
+    }
+
+    /// Returns the largest magnitude of the power.
+    pub fn get_magnitude(&self) -> Power {
+        self.highest_power.max(-self.lowest_power)
+    }
+
+    /// Returns the instant at which the survivors replace the power. If the true end is any other one, the fleet is
     /// short of `command` in between, never beyond it.
     pub fn get_end(&self, command: Power) -> Instant {
-        if self.power.0.signum() == command.0.signum() {
+        let power = select_power(self.lowest_power, self.highest_power, command);
+        if power.0.signum() == command.0.signum() {
             self.latest_end
         } else {
             self.earliest_end
         }
     }
 
-    /// Returns the instant until which the survivors count on all of `power`.
+    /// Returns the instant until which the survivors count on the same power.
     pub fn find_first_change(&self, command: Power) -> Instant {
         if self.compute_weight(self.earliest_end, command) < 1.0 {
             self.earliest_end
@@ -39,36 +60,46 @@ impl Hold {
         }
     }
 
-    /// Whether `other` is the same hold, as another announcement states it.
-    pub fn has_end_of(&self, other: &Self) -> bool {
-        self.latest_end.0.abs_diff(other.latest_end.0) <= INSTANT_MARGIN.as_micros() as u64
-    }
-
-    /// Returns the share of `power` on which the survivors count at `time`. While its end is uncertain, they let the
-    /// fleet exceed `command` by at most `MAX_EXCESS_SHARE`, so that a small hold is within the tolerance either way.
-    pub(crate) fn compute_weight(&self, time: Instant, command: Power) -> f64 {
+    /// Returns the power on which the survivors count at `time`.
+    pub fn compute_presumed_power(&self, time: Instant, command: Power) -> Power {
+        let (lowest, highest) = (self.lowest_power, self.highest_power);
         let time = time + INSTANT_MARGIN;
         if time < self.earliest_end {
-            return 1.0;
-        }
-        if time >= self.latest_end || self.power == Power::ZERO {
-            return 0.0;
-        }
-        let command_share = (command.0 as f64 / self.power.0 as f64).abs();
-        let excess = MAX_EXCESS_SHARE * command_share;
-        // A larger hold leaves the tolerance at any weight.
-        let excess = if excess >= 1.0 / 3.0 {
-            excess.min(0.5)
+            select_power(lowest, highest, command)
+        } else if time < self.latest_end {
+            select_power(lowest.min(Power::ZERO), highest.max(Power::ZERO), command)
         } else {
-            0.0
-        };
-        if time < self.get_end(command) {
-            // If it has ended, the survivors alone must not oppose the command.
-            (1.0 - excess).min(command_share)
-        } else {
-            excess
+            Power::ZERO
         }
     }
+
+    /// Returns the share of the initial presumed power that remains at `time`.
+    pub(crate) fn compute_weight(&self, time: Instant, command: Power) -> f64 {
+        if time + INSTANT_MARGIN < self.earliest_end {
+            return 1.0;
+        }
+        let initial = select_power(self.lowest_power, self.highest_power, command);
+        if initial == Power::ZERO {
+            return 0.0;
+        }
+        (self.compute_presumed_power(time, command).0 as f64 / initial.0 as f64).clamp(0.0, 1.0)
+    }
+}
+
+/// Returns the bound of an uncertain power with which the fleet is short of `command`, never beyond it.
+fn select_power(lowest: Power, highest: Power, command: Power) -> Power {
+    if command < Power::ZERO {
+        return -select_power(-highest, -lowest, -command);
+    }
+    let (spread, max_excess) = (highest - lowest, MAX_EXCESS_SHARE * command.0 as f64);
+    // A small spread is split, so that both of its ends are within the tolerance.
+    let excess = if spread.0 as f64 <= 3.0 * max_excess {
+        Power((max_excess as i64).min(spread.0 / 2))
+    } else {
+        Power::ZERO
+    };
+    // The survivors do not oppose the command for a power that may not exist.
+    (highest - excess).min(lowest.max(Power::ZERO) + command)
 }
 
 /// The term of a running site in a [`Hold`]. It delivers what the survivors count on, like a dead one.
@@ -83,33 +114,34 @@ mod tests {
     use super::*;
 
     #[test]
-    fn wrong_guess_of_the_end_is_short_of_the_command_or_within_its_tolerance() {
+    fn wrong_guess_of_the_power_or_the_end_is_short_of_the_command_or_within_its_tolerance() {
         let (earliest_end, latest_end) = (Instant(2_000_000), Instant(3_000_000));
-        for (power_w, command_w) in [
-            (300, 1_000),
-            (-300, 1_000),
-            (300, -1_000),
-            (-300, -1_000),
-            (14, 1_000),
-            (-14, 1_000),
-        ] {
+        let ranges_w = [[300, 300], [-300, -300], [14, 14], [-14, -14], [-100, 200]];
+        for (powers_w, command_w) in
+            (ranges_w.into_iter()).flat_map(|powers_w| [(powers_w, 1_000), (powers_w, -1_000)])
+        {
             let hold = Hold {
-                power: Power(power_w),
-                command: Power(100),
                 earliest_end,
                 latest_end,
+                ..Hold::default()
             };
-            for true_end in [earliest_end, Instant(2_500_000), latest_end] {
+            let hold = hold.with_powers(powers_w.map(Power));
+            let spread_w = powers_w[1] - powers_w[0];
+            let ends = [earliest_end, Instant(2_500_000), latest_end];
+            for (true_end, power_w) in
+                (ends.into_iter()).flat_map(|end| powers_w.map(|power_w| (end, power_w)))
+            {
                 for time in (0..40).map(|step| Instant(step * 100_000)) {
-                    let presumed_w = (power_w as f64 * hold.compute_weight(time, Power(command_w)))
-                        .round() as i64;
+                    let presumed_w = hold.compute_presumed_power(time, Power(command_w)).0;
                     let fleet_w = command_w - presumed_w + power_w * i64::from(time < true_end);
-                    let expected_w = if power_w.abs() <= 15 {
-                        990..=1_005
-                    } else if (earliest_end..latest_end).contains(&time) {
-                        1_000 - power_w.abs()..=1_000
-                    } else {
+                    let expected_w = if time >= latest_end {
                         1_000..=1_000
+                    } else if time < earliest_end {
+                        1_000 - spread_w..=1_000
+                    } else if hold.get_magnitude().0 <= 15 {
+                        990..=1_005
+                    } else {
+                        1_000 - spread_w.max(power_w.abs())..=1_000
                     };
                     assert!(
                         expected_w.contains(&fleet_w.abs()),

@@ -99,14 +99,11 @@ impl Lease {
     /// Returns this site's power at `time`, if no ramp is under way.
     pub(crate) fn compute_site_power(&self, time: Instant, command: Power) -> Power {
         let target = self.get_target(command);
-        let weigh = |power: Power, hold: &Hold| {
-            Power((power.0 as f64 * hold.compute_weight(time, target)) as i64)
-        };
         if let Some(own) = &self.own_hold {
-            return weigh(own.power, &own.hold);
+            return Power((own.power.0 as f64 * own.hold.compute_weight(time, target)) as i64);
         }
         let remainder = (self.holds.iter()).fold(target, |remainder, hold| {
-            remainder - weigh(hold.power, hold)
+            remainder - hold.compute_presumed_power(time, target)
         });
         self.totals.compute_site_power(&self.offer, remainder)
     }

@@ -166,9 +166,16 @@ impl Schedule {
         self.align_with_next_start(time, step)
     }
 
-    /// Returns the first instant after `time` at which all sites restart their revert timers.
-    pub(crate) fn find_next_renewal(&self, time: Instant) -> Option<Instant> {
+    /// Returns the first instant after `time` at which all sites restart their revert timers. While they charge
+    /// each other, that is every step, because the sum of lost sites that stop at different instants has no bound.
+    pub(crate) fn find_next_renewal(&self, time: Instant, command: Power) -> Option<Instant> {
         let lease = self.leases.back()?;
+        if time < lease.times.end
+            && lease.totals.has_counterflows(lease.get_target(command))
+            && let Some(step) = self.find_next_step(time)
+        {
+            return Some(step);
+        }
         let period = lease.timing.period;
         let renewal_at = find_grid_instant(lease.times.renewal_at, period, time) + period;
         // The ramps' own estimate of that instant spares a second write.

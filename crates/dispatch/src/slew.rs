@@ -4,7 +4,10 @@
 //! but during the switch the fleet's power is off by a random sum of them, whose deviation is
 //! proportional to the root of their summed squares. The sites share a budget for that root.
 
-use crate::offer::{ClearingPoint, Curve, FleetTotals, KNOT_COUNT, remove_counterflow};
+use crate::offer::{
+    ClearingPoint, Curve, FleetTotals, GROSS_POWER_LANE, KNOT_COUNT, METERED_POWER_LANE,
+    remove_counterflow,
+};
 use crate::timing::LeaseTiming;
 use nexbridge_types::Power;
 use std::time::Duration;
@@ -166,6 +169,13 @@ impl FleetTotals {
     /// Returns the power in W from which the tolerance exceeds its floor.
     pub(crate) fn compute_tolerance_floor_end(&self) -> f64 {
         self.compute_tolerance_floor() / POWER_TOLERANCE
+    }
+
+    /// Whether the sites that oppose the fleet's power have a sum that endangers the tolerance of `target`.
+    pub(crate) fn has_counterflows(&self, target: Power) -> bool {
+        let [gross, net] = [GROSS_POWER_LANE, METERED_POWER_LANE]
+            .map(|lane| self.unit.decode(self.lanes[lane]).abs());
+        self.is_significant_error(Power((gross - net) / 2), target)
     }
 
     /// Whether an `error` of the fleet's power endangers the tolerance of `target`.

@@ -129,10 +129,7 @@ impl Command {
         let mut powers = [Power::ZERO; HOLD_COUNT];
         if let Some(lease) = self.schedule.get_newest_lease(now)
             && let Some(own) = lease.own_hold
-            && let Some(index) = lease
-                .holds
-                .iter()
-                .position(|hold| hold.has_end_of(&own.hold))
+            && let Some(index) = (lease.holds.iter()).position(|hold| hold.id == own.hold.id)
         {
             powers[index] = own.power;
         }

@@ -65,7 +65,8 @@ fn compute_excess_percent(scenario: &Scenario, row: &PowerRow) -> Option<f64> {
 fn list_excursions(scenario: &Scenario, power: &[PowerRow]) -> Vec<(f64, String)> {
     let samples = (power.iter()).map(|row| (row.time_s, compute_excess_percent(scenario, row)));
     let samples = Vec::from_iter(samples);
-    let chunks = samples.chunk_by(|left, right| left.1.map(f64::signum) == right.1.map(f64::signum));
+    let chunks =
+        samples.chunk_by(|left, right| left.1.map(f64::signum) == right.1.map(f64::signum));
     let lines = chunks.filter_map(|chunk| {
         let excesses = chunk.iter().filter_map(|(_, excess)| *excess);
         let peak = excesses.max_by(|left, right| left.abs().total_cmp(&right.abs()))?;
@@ -121,12 +122,16 @@ fn main() -> Result<()> {
     for row in &report.figures.tracking.setpoints {
         let (response_s, outside_s) = (row.response_time_s, row.outside_time_s);
         let command_mw = row.command_w / 1e6;
-        let line = format!("setpoint {command_mw:.2} MW: {response_s:.2} s, {outside_s:.2} s outside");
+        let line =
+            format!("setpoint {command_mw:.2} MW: {response_s:.2} s, {outside_s:.2} s outside");
         lines.push((row.time_s, line));
     }
     for row in traces.power.iter().step_by(5) {
         if log_period_s.contains(&row.time_s) {
-            lines.push((row.time_s, format!("        {:.3} MW", row.total_power_w / 1e6)));
+            lines.push((
+                row.time_s,
+                format!("        {:.3} MW", row.total_power_w / 1e6),
+            ));
         }
     }
     lines.sort_by(|left, right| left.0.total_cmp(&right.0));

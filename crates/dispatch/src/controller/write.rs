@@ -11,6 +11,8 @@ use std::time::Duration;
 /// change together. It is the lag of the fastest inverters plus the resolution of commissioning, because a
 /// faster inverter leads all others by the difference.
 const NOMINAL_DELAY: Duration = Duration::from_millis(60);
+/// The pulses that speed up a step end within this multiple of the inverter's delay.
+const STEP_DURATION_FACTOR: f64 = 1.5;
 
 impl Controller {
     /// Returns the setpoint to write to the battery, if any. `command` is the fleet's, or zero once it has
@@ -22,8 +24,10 @@ impl Controller {
         if self.device.is_idle(now) {
             *inherited_end = now.min(*inherited_end);
         }
-        let is_renewal_due = now >= self.find_renewal_time();
         let has_new_command = std::mem::replace(&mut self.command, command) != command;
+        // Lost sites stop together only if all sites write together, also those whose power stays the same.
+        let is_renewal_due =
+            now >= self.find_renewal_time() || has_new_command && self.written_at.is_some();
         self.device.meter.handle_target(now, command);
         let assigned = self.advance_retirement(now, self.compute_early_assignment(now, command));
         if is_renewal_due || has_new_command || self.is_worth_a_write(assigned) {
@@ -63,7 +67,7 @@ impl Controller {
         let deadline = earliest + MAX_RENEWAL_INTERVAL + INSTANT_MARGIN;
         (self
             .schedule
-            .find_next_renewal(earliest)
+            .find_next_renewal(earliest, self.command)
             .filter(|time| *time <= deadline))
         .or_else(|| {
             self.schedule
@@ -78,6 +82,11 @@ impl Controller {
         self.device
             .get_revert_window()
             .unwrap_or(RevertWindow::USUAL)
+    }
+
+    /// Returns the time from the first to the last write of a step, during which the setpoint may overshoot.
+    pub fn get_step_duration(&self) -> Duration {
+        self.device.get_delay().mul_f64(STEP_DURATION_FACTOR)
     }
 
     /// Whether [`Self::poll_write`] must be called again just before the driver sends its waiting setpoint.

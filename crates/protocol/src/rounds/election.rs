@@ -20,11 +20,6 @@ const GATEWAY_TAKEOVER_DELAY: f64 = 0.2;
 const SITE_TAKEOVER_DELAY: Range<f64> = 1.3..2.6;
 /// Limits how far an urgent result can hasten the next epoch.
 pub const MAX_EPOCHS_PER_PERIOD: u32 = 8;
-/// They detect a large loss between two epochs, and date it.
-const PROBES_PER_PERIOD: u32 = 4;
-/// The last probe of a period is answered this long before the next announcement can reach the neighbor, so a silent
-/// neighbor has not heard that.
-const PROBE_MARGIN: Duration = Duration::from_millis(5);
 
 /// The lower one wins when two terms meet. Only a term can renew its own leases, so the one on which
 /// more depends continues.
@@ -59,11 +54,9 @@ pub struct Election {
     stale_at: Instant,
     /// When the node has first tested its links because another initiator's epoch was overdue.
     overdue_at: Instant,
-    /// When the node next tests its links. A follower does so once its epoch is overdue, so that after a
-    /// partition they time out during the election, not after it.
+    /// A follower tests its links once its epoch is overdue, so that after a partition they time out during the
+    /// election, not after it.
     probe_at: Option<Instant>,
-    /// Set while the node repeats that test between its own epochs.
-    probe_interval: Option<Duration>,
     earliest_start_at: Instant,
     /// When this node starts its next epoch, unless another initiator's arrives first.
     start_at: Instant,
@@ -86,7 +79,6 @@ impl Election {
             stale_at: now,
             overdue_at: now,
             probe_at: None,
-            probe_interval: None,
             earliest_start_at: now,
             start_at: now + period * 2,
             renewal_at: None,
@@ -118,26 +110,7 @@ impl Election {
     }
 
     pub fn poll_probe(&mut self, now: Instant) -> bool {
-        let is_due = self.probe_at.is_some_and(|time| now >= time);
-        if is_due {
-            let interval = self.probe_interval.filter(|_| self.own_epoch.is_some());
-            self.probe_at = (self.probe_at.zip(interval))
-                .map(|(time, interval)| (time + interval).max(now + interval / 2));
-        }
-        is_due
-    }
-
-    pub fn is_probing(&self) -> bool {
-        self.own_epoch.is_some() && self.probe_at.is_some()
-    }
-
-    /// Makes the initiator test its links until its next epoch. `transit_time` is that of a datagram to a neighbor.
-    pub fn start_probes(&mut self, now: Instant, period: Duration, transit_time: Duration) {
-        let interval = period / PROBES_PER_PERIOD;
-        let last_at = self.start_at - transit_time - PROBE_MARGIN;
-        let count = (last_at - now).div_duration_f64(interval) as u32;
-        self.probe_at = Some((last_at - interval * count).max(now + PROBE_MARGIN));
-        self.probe_interval = Some(interval);
+        self.probe_at.take_if(|time| now >= *time).is_some()
     }
 
     pub fn get_overdue_time(&self) -> Instant {

@@ -1,9 +1,11 @@
 //! What the total of an initiator's epoch shows about the sites of its basis.
 
+use super::latency::MAX_AGE_FACTOR;
 use crate::command::HeldLease;
-use crate::wire::lanes::Gathered;
+use crate::wire::lanes::{Gathered, MissingPower};
 use nexbridge_dispatch::FleetTotals;
 use nexbridge_types::{Energy, Instant, Power};
+use std::time::Duration;
 
 /// A reversal of the command moves half a tolerance at sites with this share of the capacity.
 const MAX_MINOR_SHARE: f64 = 0.0025;
@@ -70,11 +72,24 @@ impl FinishedEpoch {
         index.is_some_and(|index| !self.gathered.result.gateways.contains_index(index))
     }
 
-    /// Returns the power at `command` of the sites of `basis` that it omits. No audit covers its lanes, so it is
-    /// limited to the command or to what those sites have offered.
-    pub fn measure_held_power(&self, basis: &HeldLease, command: Power) -> Power {
-        let power = self.gathered.missing_power.interpolate(command);
-        limit_power(power, command, &basis.totals, &self.gathered.result.totals)
+    /// Returns the time in which a setpoint reaches every site.
+    pub fn get_flood_time(&self) -> Duration {
+        self.gathered.mean_age * MAX_AGE_FACTOR
+    }
+
+    /// Returns the time from a setpoint's arrival until every site has made the last write of its step.
+    pub fn get_step_time(&self) -> Duration {
+        self.get_flood_time() + self.gathered.mean_step_duration
+    }
+
+    /// Returns the power of the sites of `basis` that it omits. No audit covers its lanes, so each power is limited to
+    /// its command or to what those sites have offered.
+    pub fn measure_missing_power(&self, basis: &HeldLease) -> MissingPower {
+        let (mut missing, totals) = (self.gathered.missing_power, &self.gathered.result.totals);
+        for (power, command) in missing.powers.iter_mut().zip(missing.commands) {
+            *power = limit_power(*power, command, &basis.totals, totals);
+        }
+        missing
     }
 
     /// Returns the part of the hold `index` of `basis` that the counted sites deliver. It is limited likewise.
@@ -85,7 +100,11 @@ impl FinishedEpoch {
         if index == 0 && gathered.result.keeps_basis {
             power -= gathered.missing_power.interpolate(hold.command);
         }
-        limit_power(power, hold.power, &gathered.result.totals, &basis.totals)
+        let allowed = power.clamp(
+            hold.lowest_power.min(Power::ZERO),
+            hold.highest_power.max(Power::ZERO),
+        );
+        limit_power(power, allowed, &gathered.result.totals, &basis.totals)
     }
 }
 

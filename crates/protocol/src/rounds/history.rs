@@ -2,9 +2,11 @@
 
 use crate::command::HeldLease;
 use crate::context::LinkActivity;
+use nexbridge_dispatch::MAX_STEP_EXCESS_SHARE;
 use nexbridge_types::{Instant, Power};
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 /// Bounds the queues. It covers the longest epoch that can finish.
 const MAX_LENGTH: usize = 48;
@@ -28,12 +30,16 @@ impl FaultWindow {
             let silent_from = link.unanswered_since? + link.round_trip / 2;
             (link.heard_until >= self.heard_until).then_some((link, silent_from))
         });
-        let Some(heard_until) = silent_links.clone().map(|(link, _)| link.heard_until).max() else {
+        let Some(last_heard) = silent_links.clone().map(|(link, _)| link.heard_until).max() else {
             return self;
         };
-        // An earlier request that had no reply was lost on its way.
+        // An earlier request that had no reply was lost on its way, unless its retries had none either.
+        let earlier_links = (silent_links.clone())
+            .filter(|(link, silent_from)| *silent_from + link.round_trip < last_heard);
+        let heard_until =
+            earlier_links.fold(last_heard, |time, (link, _)| time.min(link.heard_until));
         let silent_from = silent_links
-            .filter(|(link, _)| link.unanswered_since > Some(heard_until))
+            .filter(|(link, _)| link.unanswered_since > Some(last_heard))
             .map(|(_, silent_from)| silent_from)
             .fold(self.silent_from, Instant::min);
         Self {
@@ -97,6 +103,36 @@ impl History {
             .unwrap_or_default()
     }
 
+    /// Returns the lowest and the highest command that is in force during `period`.
+    pub fn find_command_range(&self, period: RangeInclusive<Instant>) -> [Power; 2] {
+        let first = self.find_command(*period.start()).1;
+        let later = self.iterate_steps(period).map(|[_, command]| command);
+        later.fold([first; 2], widen_range)
+    }
+
+    /// Returns the range of the commands whose powers sites may hold that were lost in `window`. A setpoint reaches all
+    /// sites within `flood_time`, and their writes overshoot it until `step_time` after its arrival here.
+    pub fn find_held_commands(
+        &self,
+        window: FaultWindow,
+        flood_time: Duration,
+        step_time: Duration,
+    ) -> [Power; 2] {
+        let range = self.find_command_range(window.heard_until - flood_time..=window.silent_from);
+        let steps = self.iterate_steps(window.heard_until - step_time..=window.silent_from);
+        let peaks = steps
+            .filter(|_| step_time > flood_time)
+            .map(|[from, to]| to + Power((MAX_STEP_EXCESS_SHARE * (to - from).0 as f64) as i64));
+        peaks.fold(range, widen_range)
+    }
+
+    /// Iterates over the previous and the new command of each change after the start of `period`, up to its end.
+    fn iterate_steps(&self, period: RangeInclusive<Instant>) -> impl Iterator<Item = [Power; 2]> {
+        (self.commands.iter().zip(self.commands.iter().skip(1)))
+            .filter(move |(_, (time, _))| period.start() < time && time <= period.end())
+            .map(|((_, from), (_, to))| [*from, *to])
+    }
+
     /// Returns the last instant at which the lost sites of `window` may have written, without a change of the command.
     pub fn find_last_write(&self, window: FaultWindow) -> Instant {
         let writes = self.iterate_heard_leases(window).flat_map(|lease| {
@@ -126,6 +162,10 @@ impl History {
     ) -> impl DoubleEndedIterator<Item = &HeldLease> {
         (self.leases.iter()).filter(move |lease| lease.announced_at < window.silent_from)
     }
+}
+
+pub fn widen_range([lowest, highest]: [Power; 2], power: Power) -> [Power; 2] {
+    [lowest.min(power), highest.max(power)]
 }
 
 pub fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {

@@ -9,6 +9,7 @@ use crate::context::LinkActivity;
 use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
 use crate::wire::lanes::{Gathered, Layout};
 use nexbridge_dispatch::{LaneUnit, Topic};
+use nexbridge_types::battery::REVERT_TIMEOUT;
 use nexbridge_types::{FleetParameters, GatewaySet, Instant, RoundReport};
 use std::time::Duration;
 
@@ -61,7 +62,7 @@ impl Rounds {
             duration_ms: duration.as_millis().try_into().unwrap_or(u16::MAX),
             latency_ms: latency.as_millis().try_into().unwrap_or(u16::MAX),
             suspects_loss: (self.silence_found_at.take())
-                .is_some_and(|time| now - time < parameters.get_epoch_period())
+                .is_some_and(|time| now - time < REVERT_TIMEOUT)
                 && is_silence_suspect,
             held_commands: self.issuer.list_held_commands(now).map(Into::into),
             basis: Basis::None,
@@ -100,11 +101,6 @@ impl Rounds {
         );
         let priority = Priority::new(id.rank, &statement, parameters);
         self.election.start_epoch(now, id, priority, timing.period);
-        // A gateway's neighbors are a sample of the fleet.
-        if self.id.is_gateway() && is_silence_suspect {
-            self.election
-                .start_probes(now, timing.period, estimate_transit_time(&links));
-        }
         context.counters.epochs_initiated += 1;
         let announcement = Announcement::new(id, statement, parameters, self.secret.as_ref());
         self.open_epoch(context, id, announcement, now);
@@ -146,7 +142,26 @@ impl Rounds {
         let power = command.flood.get_commanded_power(now).unwrap_or_default();
         if self.issuer.record_command(now, power) && self.election.get_own_rank().is_some() {
             self.hasten_urgent_result(now, parameters);
+            self.probes.handle_step(now + self.issuer.get_step_time());
         }
+    }
+
+    /// Takes each announcement of a gateway, whose epoch has `started_at`.
+    pub(super) fn plan_probes(
+        &mut self,
+        context: &Context,
+        statement: &Statement,
+        started_at: Instant,
+    ) {
+        // Under bursts of loss, silence means nothing.
+        if !self.id.is_gateway() || (context.get_link_sets)().has_loss_bursts {
+            return self.probes.stop();
+        }
+        let period = statement.get_timing(context.parameters).period;
+        let renewal_at = started_at
+            + (statement.get_lease()).map_or(period, |lease| lease.times.renewal_at.into());
+        let transit_time = estimate_transit_time(&(context.list_link_activities)());
+        (self.probes).start(context.now, renewal_at, period, transit_time);
     }
 
     /// Starts the next epoch at once, and has all nodes test their links. A fault that strikes one neighbor of a gateway
@@ -155,7 +170,7 @@ impl Rounds {
         // The other neighbors that the same fault has struck fall silent a little later.
         if self.id.is_gateway() && now - self.suspected_at > MIN_SUSPICION_GAP {
             self.silence_found_at = Some(now);
-            if self.election.is_probing() {
+            if self.probes.is_active() && self.election.get_own_rank().is_some() {
                 self.election.hasten_start(now);
             }
         }

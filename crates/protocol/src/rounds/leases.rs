@@ -2,7 +2,7 @@
 
 use super::{Context, EpochTapEvent, Rounds, holds_lease_of_term};
 use crate::command::LeaseOrigin;
-use crate::wire::announcement::{Announcement, Basis, EpochId, EpochResult};
+use crate::wire::announcement::{Announcement, Basis, EpochId, EpochResult, Rank};
 use nexbridge_dispatch::{Lease, Offer};
 use nexbridge_types::{GatewaySet, Instant, RoundReport};
 
@@ -120,6 +120,23 @@ impl Rounds {
             self.pending_leases.truncate(MAX_PENDING_COUNT - 1);
             self.pending_leases.push_front(pending);
         }
+    }
+
+    /// Whether `result` has fewer sites than the previous lease of its term `rank`, while the node still delivers. It may
+    /// have started an island's term since, if it receives but cannot send.
+    pub(super) fn has_fewer_sites(
+        &self,
+        context: &Context,
+        rank: Rank,
+        result: &EpochResult,
+    ) -> bool {
+        let held = (context.command.get_newest_lease()).filter(|held| context.now < held.get_end());
+        let previous_count = held.and_then(|held| match self.heard_lease {
+            _ if held.result_id.rank == rank => Some(held.get_site_count()),
+            Some(heard) if heard.id.rank == rank => Some(heard.site_count),
+            _ => None,
+        });
+        previous_count.is_some_and(|count| result.totals.get_site_count() < count)
     }
 
     /// Whether a site of a returning island ignores `lease`, which omits it. The island's sites hear different

@@ -4,12 +4,13 @@
 //! renewal that an announcement has confirmed. So the survivors need not tell them apart: each loss is a [`Hold`].
 
 use super::finished_epoch::{FinishedEpoch, get_capacity, is_major_loss};
-use super::history::{FaultWindow, History};
-use super::latency::MAX_AGE_FACTOR;
+use super::history::{FaultWindow, History, widen_range};
 use crate::command::HeldLease;
 use crate::context::LinkActivity;
+use crate::wire::lanes::MissingPower;
 use nexbridge_dispatch::{Hold, INSTANT_MARGIN, LeaseTiming, MAX_TRANSIENT};
 use nexbridge_types::{Energy, Instant, Power};
+use std::cmp::Ordering;
 
 /// An initiator without a gateway majority stops its side within a period and this many latencies of the last
 /// announcement that both sides have heard. They cover an epoch that meets the split, and the flood of its result.
@@ -25,6 +26,10 @@ pub struct PreviousResult {
 
 pub struct Loss {
     pub hold: Hold,
+    /// What the leases assign to the sites.
+    pub missing_power: MissingPower,
+    /// The lowest and the highest command whose power they may hold.
+    held_commands: [Power; 2],
     /// The announcement of the first result that omits the sites.
     pub leased_at: Option<Instant>,
     /// Whether the sites have a gateway or have only withdrawn. Only the old result allows for both answers.
@@ -47,18 +52,23 @@ impl Loss {
     /// Returns the loss of the sites of `basis` that `epoch` omits.
     pub fn from_total(epoch: &FinishedEpoch, basis: &HeldLease, evidence: &Evidence) -> Self {
         let (history, gathered) = (evidence.history, &epoch.gathered);
-        let window = estimate_fault_window(epoch, basis, evidence);
-        // If they may have heard a command, they are presumed to follow it. The fleet is otherwise between the two.
+        let window = estimate_fault_window(epoch, evidence);
+        let held_commands =
+            history.find_held_commands(window, epoch.get_flood_time(), epoch.get_step_time());
         let (commanded_at, command) = history.find_command(window.silent_from);
         let last_write = (history.find_last_write(window))
-            .max(commanded_at + gathered.mean_age)
+            .max(commanded_at + epoch.get_step_time())
             .min(window.silent_from);
         let lease_ends =
             (history.find_lease_ends(window)).unwrap_or(basis.times.end..=basis.times.end);
         let renewal =
             (history.find_lease(window.heard_until).unwrap_or(basis)).get_confirmed_renewal();
         // The previous total has the timers of the lost sites too.
-        let revert_window = &evidence.previous.unwrap_or(epoch).gathered.revert_window;
+        let previous = evidence.previous.map(|previous| &previous.gathered);
+        let revert_window = gathered.timer_classes.widen_window(
+            previous.map_or(Default::default(), |previous| previous.timer_classes),
+            previous.unwrap_or(gathered).revert_window,
+        );
         let mut lease_end = *lease_ends.end();
         if basis.has_quorum && epoch.lacks_initiator_of(basis) {
             // It may be running, and renews its side's leases until it has a result.
@@ -69,10 +79,11 @@ impl Loss {
         let final_ramp_duration = basis.times.final_ramp_duration;
         let last_step = lease_end + final_ramp_duration.saturating_sub(basis.times.step_interval);
         let mut hold = Hold {
-            power: epoch.measure_held_power(basis, command),
+            id: (gathered.result.sequence % u32::from(u8::MAX)) as u8 + 1,
             command,
             earliest_end: (renewal + revert_window.earliest).min(*lease_ends.start()),
             latest_end: (last_write + revert_window.latest).max(last_step),
+            ..Hold::default()
         };
         let mut ended_at =
             (window.silent_from + revert_window.latest).max(lease_end + final_ramp_duration);
@@ -88,8 +99,15 @@ impl Loss {
                 (&result.totals, result.membership_digest)
             });
         let lost_gateway_count = (basis.gateways.0 & !gathered.result.gateways.0).count_ones();
-        Self {
+        let mut loss = Self {
             hold,
+            missing_power: MissingPower::default(),
+            // They follow the commands.
+            held_commands: if has_only_withdrawn {
+                [command; 2]
+            } else {
+                held_commands
+            },
             leased_at: None,
             may_hear_commands: lost_gateway_count > 0 || has_only_withdrawn,
             previous: Some(PreviousResult {
@@ -102,12 +120,29 @@ impl Loss {
             ended_at,
             has_returned: false,
             switch_at: None,
-        }
+        };
+        loss.set_missing_power(epoch.measure_missing_power(basis));
+        loss
+    }
+
+    pub fn set_missing_power(&mut self, missing_power: MissingPower) {
+        let powers = (self.held_commands).map(|command| missing_power.interpolate(command));
+        (self.missing_power, self.hold) = (missing_power, self.hold.with_powers(powers));
+    }
+
+    /// Adds the uncertainty of `other`, whose sites have replaced some of this loss's.
+    pub fn include_loss(&mut self, other: &Self) {
+        self.hold.latest_end = self.hold.latest_end.max(other.hold.latest_end);
+        self.ended_at = self.ended_at.max(other.ended_at);
+        self.held_commands = other
+            .held_commands
+            .into_iter()
+            .fold(self.held_commands, widen_range);
     }
 
     /// Returns the loss of the gateway majority. The component then stops before the majority can take over.
-    pub fn from_minority(epoch: &FinishedEpoch, basis: &HeldLease, evidence: &Evidence) -> Self {
-        let window = estimate_fault_window(epoch, basis, evidence);
+    pub fn from_minority(epoch: &FinishedEpoch, evidence: &Evidence) -> Self {
+        let window = estimate_fault_window(epoch, evidence);
         let ends = evidence.history.find_lease_ends(window);
         let end = ends.map_or(epoch.started_at, |ends| *ends.start());
         let hold = Hold {
@@ -128,6 +163,8 @@ impl Loss {
     pub fn from_hold(hold: Hold, announced_at: Instant) -> Self {
         Self {
             hold,
+            missing_power: MissingPower::default(),
+            held_commands: [hold.command; 2],
             leased_at: Some(announced_at),
             may_hear_commands: true,
             previous: None,
@@ -152,14 +189,16 @@ impl Loss {
         if (self.previous).is_some_and(|previous| {
             previous.membership_digest == epoch.gathered.result.membership_digest
         }) {
-            (self.has_returned, self.hold.power) = (true, Power::ZERO);
+            self.has_returned = true;
+            self.set_missing_power(MissingPower::default());
         }
         let target = if epoch.has_quorum {
             self.hold.command
         } else {
             Power::ZERO
         };
-        self.needs_switch = self.is_major || totals.is_significant_error(self.hold.power, target);
+        self.needs_switch =
+            self.is_major || totals.is_significant_error(self.hold.get_magnitude(), target);
     }
 
     /// Returns the start of the switch that an announcement is to state for this loss. One that starts before
@@ -174,7 +213,7 @@ impl Loss {
         let earliest = if self.is_major { now } else { urgent_start };
         let time = self.find_due_time(now, command).max(earliest);
         // Sites that have returned switch with the others.
-        let may_advance = self.hold.power != Power::ZERO || self.is_outdated(command);
+        let may_advance = self.hold.get_magnitude() != Power::ZERO || self.is_outdated(command);
         let is_replaced = |announced: Instant| {
             announced > urgent_start || may_advance && time + INSTANT_MARGIN < announced
         };
@@ -190,31 +229,28 @@ impl Loss {
         if !self.may_hear_commands {
             return self.hold.find_first_change(command);
         }
-        let Hold {
-            earliest_end,
-            latest_end,
-            power,
-            ..
-        } = self.hold;
-        if command != self.hold.command {
-            return latest_end;
-        }
+        // The previous result presumes that they have heard the command.
+        let power = self.missing_power.interpolate(command);
+        let end = self.hold.with_powers([power; 2]).get_end(command);
         // Either error then leaves the range of the commands, which must not outlast the transient of a fault.
-        if power.0.abs() > command.0.abs()
-            && let Some(previous) = self.previous
-        {
-            return (self
-                .hold
-                .get_end(command)
-                .min(previous.heard_until + MAX_TRANSIENT))
-            .max(earliest_end);
+        match self.previous {
+            Some(previous) if power.0.abs() > command.0.abs() => {
+                (end.min(previous.heard_until + MAX_TRANSIENT)).max(self.hold.earliest_end)
+            }
+            _ => end,
         }
-        self.hold.get_end(command)
     }
 
-    /// Whether the previous result presumes that the lost sites have followed `command`, which they cannot hear.
+    /// Whether the previous result presumes that the lost sites deliver their share of `command`, while a lease that
+    /// omits them counts on their power at another command.
     pub fn is_outdated(&self, command: Power) -> bool {
-        !self.may_hear_commands && command != self.hold.command
+        let [lowest, highest] = self.held_commands;
+        let presumed = match command.cmp(&Power::ZERO) {
+            Ordering::Less => lowest,
+            Ordering::Equal => command.clamp(lowest, highest),
+            Ordering::Greater => highest,
+        };
+        !self.may_hear_commands && command != presumed
     }
 }
 
@@ -229,20 +265,11 @@ pub struct Evidence<'a> {
     pub links: &'a [LinkActivity],
 }
 
-fn estimate_fault_window(
-    epoch: &FinishedEpoch,
-    basis: &HeldLease,
-    evidence: &Evidence,
-) -> FaultWindow {
+fn estimate_fault_window(epoch: &FinishedEpoch, evidence: &Evidence) -> FaultWindow {
     let heard_until = evidence.confirmed_at;
-    let mut silent_from = epoch.started_at + epoch.gathered.mean_age * MAX_AGE_FACTOR;
-    if evidence.previous.is_none() && epoch.lacks_initiator_of(basis) {
-        // Its next announcement has not arrived.
-        silent_from = silent_from.min(basis.times.renewal_at - INSTANT_MARGIN);
-    }
     let window = FaultWindow {
         heard_until,
-        silent_from: silent_from.max(heard_until),
+        silent_from: (epoch.started_at + epoch.get_flood_time()).max(heard_until),
     };
     window.narrow(evidence.links)
 }

@@ -30,7 +30,7 @@ impl Losses {
         let had_quorum =
             (evidence.previous).map_or(basis.has_quorum, |previous| previous.has_quorum);
         if had_quorum && !epoch.has_quorum {
-            self.losses = [Loss::from_minority(epoch, basis, evidence)].into();
+            self.losses = [Loss::from_minority(epoch, evidence)].into();
             return;
         }
         // Those sites' powers concern the component that now holds the command.
@@ -51,30 +51,31 @@ impl Losses {
     fn add_missing_power(&mut self, epoch: &FinishedEpoch, basis: &HeldLease, evidence: &Evidence) {
         // The basis still counts the sites of these losses, so the total measures their power again.
         let first_index = (self.losses).partition_point(|loss| loss.is_leased_before(epoch));
-        let mut remeasured = self.losses.range_mut(first_index..).peekable();
-        let (Some(first), Some(previous)) = (remeasured.peek(), evidence.previous) else {
+        let mut remeasured = self.losses.range_mut(first_index..);
+        let (Some(newest), Some(previous)) = (remeasured.next_back(), evidence.previous) else {
             if !epoch.keeps_sites(evidence.history.get_newest_lease().unwrap_or(basis)) {
                 push_bounded(&mut self.losses, Loss::from_total(epoch, basis, evidence));
             }
             return;
         };
         if epoch.keeps_sites(basis) {
-            return remeasured.for_each(|loss| loss.hold.power = Power::ZERO);
+            return remeasured
+                .chain([newest])
+                .for_each(|loss| loss.set_missing_power(Default::default()));
         }
-        let total_power = epoch.measure_held_power(basis, first.hold.command);
-        let excess = remeasured.fold(total_power, |excess, loss| excess - loss.hold.power);
         let mut new_loss = Loss::from_total(epoch, basis, evidence);
-        new_loss.hold.power = excess;
+        let remainder = remeasured.fold(new_loss.missing_power, |remainder, loss| {
+            remainder.subtract(&loss.missing_power)
+        });
         if epoch.count_lost_sites() > previous.count_lost_sites() {
+            new_loss.set_missing_power(remainder.subtract(&newest.missing_power));
             return push_bounded(&mut self.losses, new_loss);
         }
-        let loss = self.losses.back_mut().expect("one is remeasured");
-        loss.hold.power += excess;
         // As many sites have returned as have been lost.
         if epoch.get_site_count() == previous.get_site_count() {
-            loss.hold.latest_end = loss.hold.latest_end.max(new_loss.hold.latest_end);
-            loss.ended_at = loss.ended_at.max(new_loss.ended_at);
+            newest.include_loss(&new_loss);
         }
+        newest.set_missing_power(remainder);
     }
 
     /// Returns when the sites of the oldest loss that no lease omits were last known to be running.
@@ -113,7 +114,7 @@ impl Losses {
         let times = self.losses.iter().filter_map(|loss| {
             let is_new = loss.leased_at.is_none();
             if loss.is_major && loss.is_outdated(command) && now < loss.ended_at {
-                return (is_new || announced_command == loss.hold.command).then_some(now);
+                return (is_new || !loss.is_outdated(announced_command)).then_some(now);
             }
             is_new.then_some(loss.hold.earliest_end)
         });
@@ -156,7 +157,7 @@ impl Losses {
                 .filter(|hold| now < hold.latest_end),
         );
         while holds.len() > HOLD_COUNT {
-            let smallest = (0..holds.len()).min_by_key(|index| holds[*index].power.0.abs());
+            let smallest = (0..holds.len()).min_by_key(|index| holds[*index].get_magnitude());
             holds.remove(smallest.unwrap_or_default());
         }
         std::array::from_fn(|index| holds.get(index).copied().unwrap_or_default())
@@ -166,9 +167,11 @@ impl Losses {
     fn subtract_returned_power(&mut self, epoch: &FinishedEpoch, basis: &HeldLease) {
         for (index, stated) in basis.holds.iter().enumerate() {
             let is_stated =
-                |loss: &&mut Loss| loss.is_leased_before(epoch) && loss.hold.has_end_of(stated);
+                |loss: &&mut Loss| loss.is_leased_before(epoch) && loss.hold.id == stated.id;
             if let Some(loss) = self.losses.iter_mut().rfind(is_stated) {
-                loss.hold.power = stated.power - epoch.measure_returned_power(basis, index);
+                let returned = epoch.measure_returned_power(basis, index);
+                let powers = [stated.lowest_power, stated.highest_power];
+                loss.hold = loss.hold.with_powers(powers.map(|power| power - returned));
             }
         }
     }

@@ -16,6 +16,7 @@ mod loss;
 mod losses;
 mod open_epoch;
 mod open_epochs;
+mod probes;
 mod sum_history;
 mod terms;
 #[cfg(test)]
@@ -41,6 +42,7 @@ use nexbridge_types::{
     FleetParameters, Instant, Nameplate, NodeId, Power, RoundReport, SUPPORTED_LEVELS, SecretKey,
 };
 use open_epoch::OpenEpoch;
+use probes::Probes;
 use rand::Rng;
 use std::collections::VecDeque;
 use terms::{Participation, TermHistory};
@@ -82,6 +84,7 @@ pub struct Rounds {
     /// Signs a gateway's announcements. `None` at a site.
     secret: Option<SecretKey>,
     election: Election,
+    probes: Probes,
     /// They are separate, so that no site can evict a gateway's term by starting many of its own.
     gateway_terms: TermHistory,
     site_terms: TermHistory,
@@ -114,6 +117,7 @@ impl Rounds {
             epochs: OpenEpochs::default(),
             id,
             election: Election::new(now, id, parameters.get_epoch_period()),
+            probes: Probes::default(),
             clock: FleetClock::new(id),
             ratio: RatioConsensus::default(),
             power_cap: None,
@@ -138,12 +142,14 @@ impl Rounds {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        (self.ratio.poll_timeout().into_iter()).fold(self.election.poll_timeout(), Instant::min)
+        (self.ratio.poll_timeout().into_iter())
+            .chain(self.probes.poll_timeout())
+            .fold(self.election.poll_timeout(), Instant::min)
     }
 
     /// Returns whether the node is to test each of its links with a request.
     pub fn poll_probe(&mut self, now: Instant) -> bool {
-        self.election.poll_probe(now)
+        self.election.poll_probe(now) | self.probes.poll_probe(now)
     }
 
     /// Returns whether the node is to test each of its links quickly, because the initiator has lost neighbors.
@@ -309,12 +315,9 @@ impl Rounds {
         id: EpochId,
         announcement: Announcement,
     ) {
-        let is_takeover = (announcement.statement.get_lease()).is_some_and(|lease| {
-            (context.command.get_newest_lease())
-                .is_some_and(|held| lease.result.totals.get_site_count() < held.get_site_count())
-        });
+        let is_takeover = (announcement.statement.get_lease())
+            .is_some_and(|lease| self.has_fewer_sites(context, id.rank, &lease.result));
         if !is_takeover
-            || !holds_lease_of_term(context, id.rank)
             || self
                 .takeover_id
                 .is_some_and(|taken| taken.rank == id.rank && taken.sequence >= id.sequence)
@@ -357,6 +360,7 @@ impl Rounds {
         }
         let timing = statement.get_timing(parameters);
         if id.rank.is_gateway_term() {
+            self.plan_probes(context, statement, started_at);
             if statement.suspects_loss {
                 (self.suspected_at, self.is_suspicion_new) = (started_at, true);
             }
@@ -435,6 +439,8 @@ impl Rounds {
             age: now - started_at,
             revert_window: (context.command.controller.as_ref())
                 .map_or(RevertWindow::USUAL, Controller::get_revert_window),
+            step_duration: (context.command.controller.as_ref())
+                .map_or(Default::default(), Controller::get_step_duration),
             missing_powers,
             returned_powers: context.command.list_held_powers(now),
             membership_tag: *self
@@ -453,8 +459,14 @@ impl Rounds {
             is_initiator,
             context.rng,
         );
-        // The reset carries the announcement to a peer that may still receive.
-        for index in (0..links.link_count).filter(|index| links.interrupted >> index & 1 != 0) {
+        // The reset carries the announcement to a peer that may still receive. It must hear the lease that omits it.
+        let is_takeover = (statement.get_lease()).is_some_and(|lease| !lease.result.keeps_basis);
+        let down_links = if is_takeover {
+            !links.up
+        } else {
+            links.interrupted
+        };
+        for index in (0..links.link_count).filter(|index| down_links >> index & 1 != 0) {
             engine.repeat_message(index);
         }
         let epoch = OpenEpoch {

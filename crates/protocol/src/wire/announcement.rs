@@ -112,8 +112,7 @@ pub struct Statement {
     pub duration_ms: u16,
     /// That duration, as far as it shows how long an announcement travels.
     pub latency_ms: u16,
-    /// The epoch sums the power that its basis assigns to the omitted sites at these two commands. The second is the
-    /// current one.
+    /// The epoch sums the power that its basis assigns to the omitted sites at these two commands.
     pub held_commands: [CoarsePower; 2],
     pub basis: Basis,
 }

@@ -1,7 +1,10 @@
 //! The push-sum lanes of a dispatch epoch, and their conversion to fleet totals.
 
 use super::announcement::{EpochResult, Statement};
-use nexbridge_dispatch::{FleetTotals, HOLD_COUNT, LANE_COUNT, LaneUnit, Offer, define_lanes};
+use super::timer_classes::{MAX_REVERT_TIME, TIMER_CLASS_LANE_COUNT, TimerClasses};
+use nexbridge_dispatch::{
+    FleetTotals, HOLD_COUNT, LANE_COUNT, LaneUnit, MAX_STEP_EXCESS_SHARE, Offer, define_lanes,
+};
 use nexbridge_push_sum::gather::{Gather, GatherMessage, Sum};
 use nexbridge_types::battery::RevertWindow;
 use nexbridge_types::service::TotalsSource;
@@ -23,6 +26,10 @@ define_lanes! {
     IDLE_LANE;
     /// The earliest and the latest time after a write at which the site's inverter reverts.
     REVERT_LANES[2];
+    /// See [`TimerClasses`].
+    TIMER_CLASS_LANES[TIMER_CLASS_LANE_COUNT];
+    /// The time from the first to the last write of a step.
+    STEP_DURATION_LANE;
     /// At each of the statement's `held_commands`, the initiator adds the shares of all sites that the leases count,
     /// and each site subtracts its own.
     MISSING_POWER_LANES[2];
@@ -41,8 +48,6 @@ const _: () = assert!(TEST_LANE < MAX_LANE_COUNT);
 
 /// The sum of the durations of 500,000 sites then fits a lane.
 const DURATION_UNIT: Duration = Duration::from_millis(10);
-/// Bounds how long a site that lies about its inverter can delay a takeover. It is a timeout of 4 s that is 2 s late.
-const MAX_REVERT_TIME: Duration = Duration::from_secs(6);
 
 pub type DispatchEpoch = Gather<MAX_LANE_COUNT>;
 pub type EpochSum = Sum<MAX_LANE_COUNT>;
@@ -92,6 +97,7 @@ pub(crate) struct Input {
     pub age: Duration,
     pub is_withholding: bool,
     pub revert_window: RevertWindow,
+    pub step_duration: Duration,
     pub missing_powers: [Power; 2],
     pub returned_powers: [Power; HOLD_COUNT],
 }
@@ -122,27 +128,40 @@ impl Input {
             for (lane, bound) in REVERT_LANES.into_iter().zip(bounds) {
                 lanes[lane] = encode(MAX_REVERT_TIME.min(bound));
             }
+            let classes = TimerClasses::new(self.revert_window, self.membership_tag);
+            for (lane, term) in TIMER_CLASS_LANES.into_iter().zip(classes.0) {
+                lanes[lane] = term;
+            }
+            lanes[STEP_DURATION_LANE] = encode(MAX_REVERT_TIME.min(self.step_duration));
         }
         lanes
     }
 }
 
 /// The power that the leases assign to the sites that a total omits, at two commands.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct MissingPower {
-    commands: [Power; 2],
-    powers: [Power; 2],
+    pub commands: [Power; 2],
+    pub powers: [Power; 2],
 }
 
 impl MissingPower {
-    /// Returns the power at the nearest command between the two.
+    /// Returns the power at `command`. It extrapolates only as far as a step between the two commands can overshoot.
     pub fn interpolate(&self, command: Power) -> Power {
         let ([first, second], [first_power, second_power]) = (self.commands, self.powers);
         if first == second {
             return first_power;
         }
-        let weight = ((command - first).0 as f64 / (second - first).0 as f64).clamp(0.0, 1.0);
+        let weight = ((command - first).0 as f64 / (second - first).0 as f64)
+            .clamp(-MAX_STEP_EXCESS_SHARE, 1.0 + MAX_STEP_EXCESS_SHARE);
         first_power + Power((weight * (second_power - first_power).0 as f64) as i64)
+    }
+
+    pub fn subtract(mut self, other: &Self) -> Self {
+        for (power, command) in self.powers.iter_mut().zip(self.commands) {
+            *power -= other.interpolate(command);
+        }
+        self
     }
 }
 
@@ -154,6 +173,8 @@ pub(crate) struct Gathered {
     pub has_withholding_site: bool,
     /// The means of the sites' bounds.
     pub revert_window: RevertWindow,
+    pub timer_classes: TimerClasses,
+    pub mean_step_duration: Duration,
     pub missing_power: MissingPower,
     pub returned_powers: [Power; HOLD_COUNT],
 }
@@ -194,6 +215,8 @@ impl Gathered {
             } else {
                 RevertWindow::USUAL
             },
+            timer_classes: TimerClasses(TIMER_CLASS_LANES.map(|lane| lanes[lane])),
+            mean_step_duration: decode_mean(STEP_DURATION_LANE).min(MAX_REVERT_TIME),
             missing_power: MissingPower {
                 commands: statement.held_commands.map(Power::from),
                 powers: MISSING_POWER_LANES.map(|lane| Power(unit.decode(lanes[lane]))),

@@ -42,7 +42,9 @@ impl From<CoarsePower> for Power {
 /// As [`Hold`].
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct AnnouncedHold {
-    pub power: CoarsePower,
+    pub id: u8,
+    pub lowest_power: CoarsePower,
+    pub highest_power: CoarsePower,
     pub command: CoarsePower,
     pub earliest_end: Milliseconds,
     pub latest_end: Milliseconds,
@@ -88,7 +90,9 @@ impl AnnouncedLease {
                 step_count: period.div_duration_f64(times.step_interval).round() as u8,
             },
             holds: holds.map(|hold| AnnouncedHold {
-                power: hold.power.into(),
+                id: hold.id,
+                lowest_power: hold.lowest_power.into(),
+                highest_power: hold.highest_power.into(),
                 command: hold.command.into(),
                 earliest_end: encode_time(hold.earliest_end),
                 latest_end: encode_time(hold.latest_end),
@@ -110,7 +114,9 @@ impl AnnouncedLease {
 
     pub fn decode_holds(&self, announced_at: Instant) -> [Hold; HOLD_COUNT] {
         self.holds.map(|hold| Hold {
-            power: hold.power.into(),
+            id: hold.id,
+            lowest_power: hold.lowest_power.into(),
+            highest_power: hold.highest_power.into(),
             command: hold.command.into(),
             earliest_end: announced_at + hold.earliest_end.into(),
             latest_end: announced_at + hold.latest_end.into(),

@@ -12,6 +12,7 @@ pub mod setpoint;
 pub mod stream;
 #[cfg(test)]
 mod tests;
+pub mod timer_classes;
 
 pub(crate) use record::MAX_RECORD_OVERHEAD;
 

@@ -241,7 +241,8 @@ fn drain_samples(simulation: &mut Simulation, observer: NodeId) -> Vec<Sample> {
                         totals: lease.result.totals,
                         report: lease.result.totals.build_report(Power::ZERO),
                         held_w: (lease.holds.iter())
-                            .map(|hold| Power::from(hold.power).0 as f64)
+                            .flat_map(|hold| [hold.lowest_power, hold.highest_power])
+                            .map(|power| Power::from(power).0 as f64 / 2.0)
                             .sum(),
                     };
                     samples.entry(time_s.to_bits()).or_insert(sample);
