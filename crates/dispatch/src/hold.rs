@@ -5,8 +5,6 @@ use nexbridge_types::{Instant, Power};
 
 /// The number of losses that a lease can state.
 pub const HOLD_COUNT: usize = 4;
-/// No write exceeds the final value of a step by more than this share of the step. A site that dies meanwhile holds it.
-pub const MAX_STEP_EXCESS_SHARE: f64 = 0.5;
 
 /// Half of the tolerance.
 const MAX_EXCESS_SHARE: f64 = 0.005;

@@ -32,7 +32,7 @@ mod tracker;
 
 pub use controller::{Controller, OfferRequest, StatusNoise};
 pub use device::{Device, READING_TIMEOUT};
-pub use hold::{HOLD_COUNT, Hold, MAX_STEP_EXCESS_SHARE, OwnHold};
+pub use hold::{HOLD_COUNT, Hold, OwnHold};
 pub use lease::{Lease, LeaseTimes};
 pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use mean::MeanOrigin;

@@ -11,8 +11,6 @@ use std::time::Duration;
 /// change together. It is the lag of the fastest inverters plus the resolution of commissioning, because a
 /// faster inverter leads all others by the difference.
 const NOMINAL_DELAY: Duration = Duration::from_millis(60);
-/// The pulses that speed up a step end within this multiple of the inverter's delay.
-const STEP_DURATION_FACTOR: f64 = 1.5;
 
 impl Controller {
     /// Returns the setpoint to write to the battery, if any. `command` is the fleet's, or zero once it has
@@ -82,11 +80,6 @@ impl Controller {
         self.device
             .get_revert_window()
             .unwrap_or(RevertWindow::USUAL)
-    }
-
-    /// Returns the time from the first to the last write of a step, during which the setpoint may overshoot.
-    pub fn get_step_duration(&self) -> Duration {
-        self.device.get_delay().mul_f64(STEP_DURATION_FACTOR)
     }
 
     /// Whether [`Self::poll_write`] must be called again just before the driver sends its waiting setpoint.

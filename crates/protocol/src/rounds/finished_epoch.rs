@@ -77,11 +77,6 @@ impl FinishedEpoch {
         self.gathered.mean_age * MAX_AGE_FACTOR
     }
 
-    /// Returns the time from a setpoint's arrival until every site has made the last write of its step.
-    pub fn get_step_time(&self) -> Duration {
-        self.get_flood_time() + self.gathered.mean_step_duration
-    }
-
     /// Returns the power of the sites of `basis` that it omits. No audit covers its lanes, so each power is limited to
     /// its command or to what those sites have offered.
     pub fn measure_missing_power(&self, basis: &HeldLease) -> MissingPower {

@@ -2,11 +2,9 @@
 
 use crate::command::HeldLease;
 use crate::context::LinkActivity;
-use nexbridge_dispatch::MAX_STEP_EXCESS_SHARE;
 use nexbridge_types::{Instant, Power};
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 /// Bounds the queues. It covers the longest epoch that can finish.
 const MAX_LENGTH: usize = 48;
@@ -106,31 +104,8 @@ impl History {
     /// Returns the lowest and the highest command that is in force during `period`.
     pub fn find_command_range(&self, period: RangeInclusive<Instant>) -> [Power; 2] {
         let first = self.find_command(*period.start()).1;
-        let later = self.iterate_steps(period).map(|[_, command]| command);
-        later.fold([first; 2], widen_range)
-    }
-
-    /// Returns the range of the commands whose powers sites may hold that were lost in `window`. A setpoint reaches all
-    /// sites within `flood_time`, and their writes overshoot it until `step_time` after its arrival here.
-    pub fn find_held_commands(
-        &self,
-        window: FaultWindow,
-        flood_time: Duration,
-        step_time: Duration,
-    ) -> [Power; 2] {
-        let range = self.find_command_range(window.heard_until - flood_time..=window.silent_from);
-        let steps = self.iterate_steps(window.heard_until - step_time..=window.silent_from);
-        let peaks = steps
-            .filter(|_| step_time > flood_time)
-            .map(|[from, to]| to + Power((MAX_STEP_EXCESS_SHARE * (to - from).0 as f64) as i64));
-        peaks.fold(range, widen_range)
-    }
-
-    /// Iterates over the previous and the new command of each change after the start of `period`, up to its end.
-    fn iterate_steps(&self, period: RangeInclusive<Instant>) -> impl Iterator<Item = [Power; 2]> {
-        (self.commands.iter().zip(self.commands.iter().skip(1)))
-            .filter(move |(_, (time, _))| period.start() < time && time <= period.end())
-            .map(|((_, from), (_, to))| [*from, *to])
+        let later = (self.commands.iter()).filter(|(time, _)| period.contains(time));
+        (later.map(|(_, command)| *command)).fold([first; 2], widen_range)
     }
 
     /// Returns the last instant at which the lost sites of `window` may have written, without a change of the command.

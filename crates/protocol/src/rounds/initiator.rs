@@ -142,7 +142,6 @@ impl Rounds {
         let power = command.flood.get_commanded_power(now).unwrap_or_default();
         if self.issuer.record_command(now, power) && self.election.get_own_rank().is_some() {
             self.hasten_urgent_result(now, parameters);
-            self.probes.handle_step(now + self.issuer.get_step_time());
         }
     }
 

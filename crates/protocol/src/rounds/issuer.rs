@@ -106,16 +106,13 @@ impl Issuer {
         self.pending.as_ref().or(self.leased.as_ref())
     }
 
-    /// Returns the time from a setpoint's arrival until every site has made the last write of its step.
-    pub fn get_step_time(&self) -> Duration {
-        (self.get_newest_result()).map_or(Duration::ZERO, FinishedEpoch::get_step_time)
-    }
-
     /// Returns two commands that span those which sites may hold if the next epoch omits them. Under a constant command
     /// the other one is its opposite, so that the total also shows the sites' share of a later one.
     pub fn list_held_commands(&self, now: Instant) -> [Power; 2] {
+        let flood_time =
+            (self.get_newest_result()).map_or(Duration::ZERO, FinishedEpoch::get_flood_time);
         let counted_at = (self.losses.find_unleased_start()).unwrap_or(self.confirmed_at);
-        match (self.history).find_command_range(counted_at - self.get_step_time()..=now) {
+        match (self.history).find_command_range(counted_at - flood_time..=now) {
             [lowest, highest] if lowest == highest => [lowest.min(-lowest), lowest.max(-lowest)],
             range => range,
         }

@@ -10,7 +10,6 @@ use crate::context::LinkActivity;
 use crate::wire::lanes::MissingPower;
 use nexbridge_dispatch::{Hold, INSTANT_MARGIN, LeaseTiming, MAX_TRANSIENT};
 use nexbridge_types::{Energy, Instant, Power};
-use std::cmp::Ordering;
 
 /// An initiator without a gateway majority stops its side within a period and this many latencies of the last
 /// announcement that both sides have heard. They cover an epoch that meets the split, and the flood of its result.
@@ -30,6 +29,9 @@ pub struct Loss {
     pub missing_power: MissingPower,
     /// The lowest and the highest command whose power they may hold.
     held_commands: [Power; 2],
+    /// The last one that all of them have certainly followed.
+    followed_command: Power,
+    capacity_share: f64,
     /// The announcement of the first result that omits the sites.
     pub leased_at: Option<Instant>,
     /// Whether the sites have a gateway or have only withdrawn. Only the old result allows for both answers.
@@ -53,11 +55,16 @@ impl Loss {
     pub fn from_total(epoch: &FinishedEpoch, basis: &HeldLease, evidence: &Evidence) -> Self {
         let (history, gathered) = (evidence.history, &epoch.gathered);
         let window = estimate_fault_window(epoch, evidence);
-        let held_commands =
-            history.find_held_commands(window, epoch.get_flood_time(), epoch.get_step_time());
+        let has_only_withdrawn = epoch.explains_by_withdrawals(0);
+        // Sites that have withdrawn follow every command.
+        let followed_until = if has_only_withdrawn {
+            window.silent_from
+        } else {
+            window.heard_until - epoch.get_flood_time()
+        };
         let (commanded_at, command) = history.find_command(window.silent_from);
         let last_write = (history.find_last_write(window))
-            .max(commanded_at + epoch.get_step_time())
+            .max(commanded_at + epoch.get_flood_time())
             .min(window.silent_from);
         let lease_ends =
             (history.find_lease_ends(window)).unwrap_or(basis.times.end..=basis.times.end);
@@ -87,7 +94,6 @@ impl Loss {
         };
         let mut ended_at =
             (window.silent_from + revert_window.latest).max(lease_end + final_ramp_duration);
-        let has_only_withdrawn = epoch.explains_by_withdrawals(0);
         if has_only_withdrawn && let Some(lease) = history.get_newest_lease() {
             // They hear the lease that omits them, so any instant that it reaches in time is certain.
             ended_at = lease.times.end;
@@ -102,12 +108,11 @@ impl Loss {
         let mut loss = Self {
             hold,
             missing_power: MissingPower::default(),
-            // They follow the commands.
-            held_commands: if has_only_withdrawn {
-                [command; 2]
-            } else {
-                held_commands
-            },
+            followed_command: history.find_command(followed_until).1,
+            held_commands: history.find_command_range(followed_until..=window.silent_from),
+            capacity_share: 1.0
+                - get_capacity(&gathered.result.totals).0 as f64
+                    / get_capacity(totals).0.max(1) as f64,
             leased_at: None,
             may_hear_commands: lost_gateway_count > 0 || has_only_withdrawn,
             previous: Some(PreviousResult {
@@ -125,8 +130,16 @@ impl Loss {
         loss
     }
 
+    /// For a step that the sites may have missed, the survivors count on no more than those sites' capacity share, since
+    /// P1 has them follow it with at least their own.
     pub fn set_missing_power(&mut self, missing_power: MissingPower) {
-        let powers = (self.held_commands).map(|command| missing_power.interpolate(command));
+        let followed_power = missing_power.interpolate(self.followed_command);
+        let powers = self.held_commands.map(|command| {
+            let step = (command - self.followed_command).0.abs() as f64;
+            let max_change = Power((self.capacity_share.max(0.0) * step) as i64);
+            (missing_power.interpolate(command))
+                .clamp(followed_power - max_change, followed_power + max_change)
+        });
         (self.missing_power, self.hold) = (missing_power, self.hold.with_powers(powers));
     }
 
@@ -165,6 +178,8 @@ impl Loss {
             hold,
             missing_power: MissingPower::default(),
             held_commands: [hold.command; 2],
+            followed_command: hold.command,
+            capacity_share: 0.0,
             leased_at: Some(announced_at),
             may_hear_commands: true,
             previous: None,
@@ -241,16 +256,9 @@ impl Loss {
         }
     }
 
-    /// Whether the previous result presumes that the lost sites deliver their share of `command`, while a lease that
-    /// omits them counts on their power at another command.
+    /// Whether the previous result presumes that the lost sites have followed `command`, which they may not have heard.
     pub fn is_outdated(&self, command: Power) -> bool {
-        let [lowest, highest] = self.held_commands;
-        let presumed = match command.cmp(&Power::ZERO) {
-            Ordering::Less => lowest,
-            Ordering::Equal => command.clamp(lowest, highest),
-            Ordering::Greater => highest,
-        };
-        !self.may_hear_commands && command != presumed
+        !self.may_hear_commands && self.held_commands != [command; 2]
     }
 }
 

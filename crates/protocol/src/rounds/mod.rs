@@ -439,8 +439,6 @@ impl Rounds {
             age: now - started_at,
             revert_window: (context.command.controller.as_ref())
                 .map_or(RevertWindow::USUAL, Controller::get_revert_window),
-            step_duration: (context.command.controller.as_ref())
-                .map_or(Default::default(), Controller::get_step_duration),
             missing_powers,
             returned_powers: context.command.list_held_powers(now),
             membership_tag: *self

@@ -14,8 +14,6 @@ const PROBE_MARGIN: Duration = Duration::from_millis(5);
 pub struct Probes {
     /// The next regular probe, and the interval to the one after it.
     next: Option<(Instant, Duration)>,
-    /// A further one, which shows which neighbors have finished the step to a new command.
-    step_end: Option<Instant>,
 }
 
 impl Probes {
@@ -45,21 +43,15 @@ impl Probes {
         self.next.is_some()
     }
 
-    pub fn handle_step(&mut self, end: Instant) {
-        self.step_end = self.next.and(Some(end));
-    }
-
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let regular_at = self.next.map(|(time, _)| time);
-        regular_at.into_iter().chain(self.step_end).min()
+        self.next.map(|(time, _)| time)
     }
 
     pub fn poll_probe(&mut self, now: Instant) -> bool {
-        let is_due = self.poll_timeout().is_some_and(|time| now >= time);
-        self.step_end.take_if(|time| now >= *time);
-        if let Some((time, interval)) = self.next.as_mut().filter(|(time, _)| now >= *time) {
-            *time = (*time + *interval).max(now + *interval / 2);
-        }
-        is_due
+        let Some((time, interval)) = self.next.as_mut().filter(|(time, _)| now >= *time) else {
+            return false;
+        };
+        *time = (*time + *interval).max(now + *interval / 2);
+        true
     }
 }

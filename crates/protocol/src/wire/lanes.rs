@@ -2,9 +2,7 @@
 
 use super::announcement::{EpochResult, Statement};
 use super::timer_classes::{MAX_REVERT_TIME, TIMER_CLASS_LANE_COUNT, TimerClasses};
-use nexbridge_dispatch::{
-    FleetTotals, HOLD_COUNT, LANE_COUNT, LaneUnit, MAX_STEP_EXCESS_SHARE, Offer, define_lanes,
-};
+use nexbridge_dispatch::{FleetTotals, HOLD_COUNT, LANE_COUNT, LaneUnit, Offer, define_lanes};
 use nexbridge_push_sum::gather::{Gather, GatherMessage, Sum};
 use nexbridge_types::battery::RevertWindow;
 use nexbridge_types::service::TotalsSource;
@@ -28,8 +26,6 @@ define_lanes! {
     REVERT_LANES[2];
     /// See [`TimerClasses`].
     TIMER_CLASS_LANES[TIMER_CLASS_LANE_COUNT];
-    /// The time from the first to the last write of a step.
-    STEP_DURATION_LANE;
     /// At each of the statement's `held_commands`, the initiator adds the shares of all sites that the leases count,
     /// and each site subtracts its own.
     MISSING_POWER_LANES[2];
@@ -97,7 +93,6 @@ pub(crate) struct Input {
     pub age: Duration,
     pub is_withholding: bool,
     pub revert_window: RevertWindow,
-    pub step_duration: Duration,
     pub missing_powers: [Power; 2],
     pub returned_powers: [Power; HOLD_COUNT],
 }
@@ -132,7 +127,6 @@ impl Input {
             for (lane, term) in TIMER_CLASS_LANES.into_iter().zip(classes.0) {
                 lanes[lane] = term;
             }
-            lanes[STEP_DURATION_LANE] = encode(MAX_REVERT_TIME.min(self.step_duration));
         }
         lanes
     }
@@ -146,14 +140,13 @@ pub(crate) struct MissingPower {
 }
 
 impl MissingPower {
-    /// Returns the power at `command`. It extrapolates only as far as a step between the two commands can overshoot.
+    /// Returns the power at the nearest command between the two.
     pub fn interpolate(&self, command: Power) -> Power {
         let ([first, second], [first_power, second_power]) = (self.commands, self.powers);
         if first == second {
             return first_power;
         }
-        let weight = ((command - first).0 as f64 / (second - first).0 as f64)
-            .clamp(-MAX_STEP_EXCESS_SHARE, 1.0 + MAX_STEP_EXCESS_SHARE);
+        let weight = ((command - first).0 as f64 / (second - first).0 as f64).clamp(0.0, 1.0);
         first_power + Power((weight * (second_power - first_power).0 as f64) as i64)
     }
 
@@ -174,7 +167,6 @@ pub(crate) struct Gathered {
     /// The means of the sites' bounds.
     pub revert_window: RevertWindow,
     pub timer_classes: TimerClasses,
-    pub mean_step_duration: Duration,
     pub missing_power: MissingPower,
     pub returned_powers: [Power; HOLD_COUNT],
 }
@@ -216,7 +208,6 @@ impl Gathered {
                 RevertWindow::USUAL
             },
             timer_classes: TimerClasses(TIMER_CLASS_LANES.map(|lane| lanes[lane])),
-            mean_step_duration: decode_mean(STEP_DURATION_LANE).min(MAX_REVERT_TIME),
             missing_power: MissingPower {
                 commands: statement.held_commands.map(Power::from),
                 powers: MISSING_POWER_LANES.map(|lane| Power(unit.decode(lanes[lane]))),
