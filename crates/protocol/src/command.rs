@@ -7,8 +7,8 @@ use nexbridge_dispatch::{
     OwnHold, Schedule, Topic,
 };
 use nexbridge_types::{
-    BatteryReading, FleetParameters, GatewaySet, Instant, NodeId, Power, RoundReport, ServiceEvent,
-    StopState,
+    BatteryReading, Energy, FleetParameters, GatewaySet, Instant, NodeId, Power, RoundReport,
+    ServiceEvent, StopState,
 };
 use std::borrow::Cow;
 use std::time::Duration;
@@ -122,6 +122,14 @@ impl Command {
             let total = is_initiator.then(|| schedule.compute_total_share(started_at, command));
             total.unwrap_or_default() - schedule.compute_share(started_at, command)
         })
+    }
+
+    /// Returns this site's capacity if the newest lease has it in service, or else zero.
+    pub fn get_leased_capacity(&self, now: Instant) -> Energy {
+        let lease = self.schedule.get_newest_lease(now);
+        (self.controller.as_ref())
+            .filter(|_| lease.is_some_and(|lease| lease.offer.is_in_service()))
+            .map_or(Energy::ZERO, Controller::get_capacity)
     }
 
     /// Returns this site's part of each hold of the newest lease.

@@ -3,8 +3,8 @@
 //! A change of the protocol redraws every run, so each test takes several runs and stops at the first that fails.
 
 use nexbridge_scenario::{
-    Fault, FaultAction, GeneratorOptions, RevertTimer, Scenario, SetpointPattern, Settings,
-    TimerPopulation, Verdict, Workload, check_promises, generate_scenario,
+    Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, Settings, Verdict, Workload,
+    check_promises, generate_scenario,
 };
 use nexbridge_simulator::campaign::{Campaign, generate_random_scenario};
 use nexbridge_simulator::{Simulation, SimulationOptions};
@@ -271,37 +271,6 @@ fn deep_mesh_of_thousands_saves_in_time_after_faults() {
     scenario.faults.retain(|fault| fault.time_s < DURATION_S);
     scenario.setpoints.retain(|row| row.time_s < DURATION_S);
     assert_rule_holds(&scenario, SEED, "saved_in_time");
-}
-
-#[test]
-#[should_panic(expected = "no_early_takeover")]
-fn survivors_wait_for_a_timer_that_is_later_than_the_others() {
-    let mut scenario = generate_scenario(&GeneratorOptions {
-        site_count: 20,
-        settings: Settings {
-            duration_s: 40.0,
-            ..Settings::default()
-        },
-        pattern: SetpointPattern::Constant,
-        initial_soc_percent: Some(50.0..=50.0),
-        timers: TimerPopulation::Late,
-        ..GeneratorOptions::default()
-    })
-    .unwrap();
-    for inverter in &mut scenario.inverters {
-        inverter.revert_timer = RevertTimer::Exact;
-    }
-    scenario.inverters[1].revert_timer = RevertTimer::Late { max_delay_s: 2.0 };
-    for step in 0..8 {
-        scenario.faults = vec![Fault {
-            time_s: 25.1 + 0.5 * f64::from(step),
-            action: FaultAction::Kill,
-            nodes: vec![NodeId(1)],
-            duration_s: None,
-            value: None,
-        }];
-        assert_rule_holds(&scenario, 0, "no_early_takeover");
-    }
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Faults after which the survivors misjudge a hold. The fleet may then be short, but never beyond the command.
 
 use nexbridge_scenario::{
-    Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, SetpointRow, Settings,
-    generate_scenario,
+    Fault, FaultAction, GeneratorOptions, RevertTimer, Scenario, SetpointPattern, SetpointRow,
+    Settings, TimerPopulation, Verdict, check_promises, generate_scenario,
 };
 use nexbridge_simulator::{Simulation, SimulationOptions};
 use nexbridge_types::{NodeId, Power};
@@ -111,7 +111,6 @@ fn batteries_that_stop_before_a_reversal_cause_no_excess() {
 }
 
 #[test]
-#[should_panic(expected = "beyond the command")]
 fn loss_just_after_a_gateway_crash_causes_no_excess() {
     for phase_s in PHASES_S {
         for gateway_index in 0..3 {
@@ -127,7 +126,6 @@ fn loss_just_after_a_gateway_crash_causes_no_excess() {
 }
 
 #[test]
-#[should_panic(expected = "beyond the command")]
 fn sites_that_receive_but_cannot_send_cause_no_excess() {
     for phase_s in PHASES_S {
         for sites in list_first_sites(SITE_COUNT).chunks(SITE_COUNT as usize / 5) {
@@ -137,5 +135,39 @@ fn sites_that_receive_but_cannot_send_cause_no_excess() {
                 ..build_fault(time_s, FaultAction::LossOutbound, sites.to_vec())
             }]));
         }
+    }
+}
+
+#[test]
+fn survivors_wait_for_a_timer_that_is_later_than_the_others() {
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: 20,
+        settings: Settings {
+            duration_s: 40.0,
+            ..Settings::default()
+        },
+        pattern: SetpointPattern::Constant,
+        initial_soc_percent: Some(50.0..=50.0),
+        timers: TimerPopulation::Late,
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    for inverter in &mut scenario.inverters {
+        inverter.revert_timer = RevertTimer::Exact;
+    }
+    scenario.inverters[1].revert_timer = RevertTimer::Late { max_delay_s: 2.0 };
+    for step in 0..8 {
+        scenario.faults = vec![Fault {
+            time_s: 25.1 + 0.5 * f64::from(step),
+            action: FaultAction::Kill,
+            nodes: vec![NodeId(1)],
+            duration_s: None,
+            value: None,
+        }];
+        let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+        let report = check_promises(&scenario, &simulation.finish().traces);
+        let rule = (report.iterate_rules()).find(|rule| rule.name == "no_early_takeover");
+        let rule = rule.unwrap();
+        assert_eq!(rule.verdict, Verdict::Pass, "{}", rule.reason);
     }
 }

@@ -39,14 +39,21 @@ impl FinishedEpoch {
         basis_count.saturating_sub(kept_count)
     }
 
-    /// Whether withdrawals explain `gateway_count` lost gateways, and the lost sites apart from a minor share.
+    /// Returns the share of the basis's capacity that it omits. Sites that have joined do not offset it.
+    pub fn compute_lost_share(&self) -> f64 {
+        let capacity =
+            (self.basis.as_ref()).map_or(Energy::ZERO, |basis| get_capacity(&basis.totals));
+        ((capacity - self.gathered.kept_capacity).0 as f64 / capacity.0.max(1) as f64)
+            .clamp(0.0, 1.0)
+    }
+
+    pub fn has_major_loss(&self) -> bool {
+        self.compute_lost_share() > MAX_MINOR_SHARE
+    }
+
+    /// Whether withdrawals explain the lost sites and `gateway_count` lost gateways.
     pub fn explains_by_withdrawals(&self, gateway_count: u32) -> bool {
-        let unexplained_count =
-            (self.count_lost_sites() + gateway_count).saturating_sub(self.withdrawn_count);
-        self.withdrawn_count > 0
-            && f64::from(unexplained_count)
-                <= (MAX_MINOR_SHARE * f64::from(self.get_site_count()))
-                    .min(self.withdrawn_count.into())
+        self.withdrawn_count >= (self.count_lost_sites() + gateway_count).max(1)
     }
 
     /// Whether it lacks a major part of `previous`, and only nodes that have withdrawn. They still follow the leases.

@@ -40,8 +40,8 @@ pub struct Loss {
     pub previous: Option<PreviousResult>,
     /// Whether a change of the command needs a switch at once. It is public, so it may affect an announcement's time.
     pub is_major: bool,
-    /// Whether the survivors must replace the power by a switch. It depends on charge levels.
-    needs_switch: bool,
+    /// Whether the sites' power endangers the tolerance. It depends on charge levels.
+    is_significant: bool,
     /// An upper bound of the hold's end. Unlike that, it depends on no charge level.
     pub ended_at: Instant,
     /// Whether a later total has counted exactly the sites of `previous`.
@@ -110,9 +110,7 @@ impl Loss {
             missing_power: MissingPower::default(),
             followed_command: history.find_command(followed_until).1,
             held_commands: history.find_command_range(followed_until..=window.silent_from),
-            capacity_share: 1.0
-                - get_capacity(&gathered.result.totals).0 as f64
-                    / get_capacity(totals).0.max(1) as f64,
+            capacity_share: epoch.compute_lost_share(),
             leased_at: None,
             may_hear_commands: lost_gateway_count > 0 || has_only_withdrawn,
             previous: Some(PreviousResult {
@@ -121,7 +119,7 @@ impl Loss {
                 heard_until: window.heard_until,
             }),
             is_major: true,
-            needs_switch: true,
+            is_significant: true,
             ended_at,
             has_returned: false,
             switch_at: None,
@@ -136,7 +134,7 @@ impl Loss {
         let followed_power = missing_power.interpolate(self.followed_command);
         let powers = self.held_commands.map(|command| {
             let step = (command - self.followed_command).0.abs() as f64;
-            let max_change = Power((self.capacity_share.max(0.0) * step) as i64);
+            let max_change = Power((self.capacity_share * step) as i64);
             (missing_power.interpolate(command))
                 .clamp(followed_power - max_change, followed_power + max_change)
         });
@@ -166,7 +164,7 @@ impl Loss {
         Self {
             leased_at: None,
             is_major: true,
-            needs_switch: true,
+            is_significant: true,
             switch_at: None,
             ..Self::from_hold(hold, end)
         }
@@ -184,7 +182,7 @@ impl Loss {
             may_hear_commands: true,
             previous: None,
             is_major: false,
-            needs_switch: false,
+            is_significant: false,
             ended_at: hold.latest_end,
             has_returned: false,
             switch_at: Some(announced_at),
@@ -198,9 +196,13 @@ impl Loss {
     /// Takes the newest total, which may count the sites again.
     pub fn review_size(&mut self, epoch: &FinishedEpoch) {
         let totals = &epoch.gathered.result.totals;
-        self.is_major &= (self.previous).map_or(!epoch.has_quorum, |previous| {
-            is_major_loss(previous.capacity, totals)
-        });
+        self.is_major &= match self.previous {
+            None => !epoch.has_quorum,
+            Some(previous) if self.is_leased_before(epoch) => {
+                is_major_loss(previous.capacity, totals)
+            }
+            Some(_) => epoch.has_major_loss(),
+        };
         if (self.previous).is_some_and(|previous| {
             previous.membership_digest == epoch.gathered.result.membership_digest
         }) {
@@ -212,8 +214,12 @@ impl Loss {
         } else {
             Power::ZERO
         };
-        self.needs_switch =
-            self.is_major || totals.is_significant_error(self.hold.get_magnitude(), target);
+        let powers = self.missing_power.powers.map(|power| Power(power.0.abs()));
+        let power = (powers.into_iter().filter(|_| self.is_major))
+            .fold(self.hold.get_magnitude(), Power::max);
+        // The loss of the command has no power of its own.
+        self.is_significant =
+            self.is_major && self.previous.is_none() || totals.is_significant_error(power, target);
     }
 
     /// Returns the start of the switch that an announcement is to state for this loss. One that starts before
@@ -225,15 +231,21 @@ impl Loss {
         command: Power,
         urgent_start: Instant,
     ) -> Option<Instant> {
-        let earliest = if self.is_major { now } else { urgent_start };
+        let earliest = if self.is_major && self.is_significant {
+            now
+        } else {
+            urgent_start
+        };
         let time = self.find_due_time(now, command).max(earliest);
         // Sites that have returned switch with the others.
         let may_advance = self.hold.get_magnitude() != Power::ZERO || self.is_outdated(command);
         let is_replaced = |announced: Instant| {
             announced > urgent_start || may_advance && time + INSTANT_MARGIN < announced
         };
-        (self.leased_at.is_some() && self.needs_switch && self.switch_at.is_none_or(is_replaced))
-            .then_some(time)
+        (self.leased_at.is_some()
+            && (self.is_major || self.is_significant)
+            && self.switch_at.is_none_or(is_replaced))
+        .then_some(time)
     }
 
     /// Returns from when the previous result gives the wrong sum.

@@ -6,7 +6,7 @@ use nexbridge_dispatch::{FleetTotals, HOLD_COUNT, LANE_COUNT, LaneUnit, Offer, d
 use nexbridge_push_sum::gather::{Gather, GatherMessage, Sum};
 use nexbridge_types::battery::RevertWindow;
 use nexbridge_types::service::TotalsSource;
-use nexbridge_types::{GatewaySet, Level, NodeId, Power, SUPPORTED_LEVELS};
+use nexbridge_types::{Energy, GatewaySet, Level, NodeId, Power, SUPPORTED_LEVELS};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ define_lanes! {
     AGE_LANE;
     /// Counts the sites that deliver nothing under the leases of the basis's term, as after a restart.
     IDLE_LANE;
+    /// The capacity of the other sites, if those leases have them in service.
+    KEPT_CAPACITY_LANE;
     /// The earliest and the latest time after a write at which the site's inverter reverts.
     REVERT_LANES[2];
     /// See [`TimerClasses`].
@@ -89,6 +91,7 @@ pub(crate) struct Input {
     pub offer: Offer,
     pub follows_basis: bool,
     pub is_idle: bool,
+    pub leased_capacity: Energy,
     pub membership_tag: i32,
     pub age: Duration,
     pub is_withholding: bool,
@@ -115,6 +118,8 @@ impl Input {
             }
             lanes[BASIS_LANE] = i32::from(self.follows_basis);
             lanes[IDLE_LANE] = i32::from(self.is_idle);
+            lanes[KEPT_CAPACITY_LANE] =
+                i32::from(!self.is_idle) * unit.encode(self.leased_capacity.0 as f64);
             lanes[MEMBERSHIP_LANE] = self.membership_tag;
             let encode =
                 |duration: Duration| duration.div_duration_f64(DURATION_UNIT).round() as i32;
@@ -162,6 +167,7 @@ impl MissingPower {
 pub(crate) struct Gathered {
     pub result: EpochResult,
     pub idle_site_count: u32,
+    pub kept_capacity: Energy,
     pub mean_age: Duration,
     pub has_withholding_site: bool,
     /// The means of the sites' bounds.
@@ -201,6 +207,7 @@ impl Gathered {
                 totals,
             },
             idle_site_count: lanes[IDLE_LANE] as u32,
+            kept_capacity: Energy(unit.decode(lanes[KEPT_CAPACITY_LANE])),
             mean_age: decode_mean(AGE_LANE),
             revert_window: if has_sites {
                 RevertWindow { earliest, latest }
