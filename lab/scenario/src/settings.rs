@@ -85,10 +85,20 @@ impl Settings {
         }
     }
 
-    /// Whether the longest round trip or the loss exceeds that of `other`.
-    pub(crate) fn has_slower_links(&self, other: &Self) -> bool {
-        self.round_trip_ms + self.jitter_ms > other.round_trip_ms + other.jitter_ms
-            || self.loss_percent > other.loss_percent
+    /// Returns 0 for the reference links and 1 for mobile ones, by the worse of the longest round trip and the loss.
+    pub(crate) fn compute_link_slowness(&self) -> f64 {
+        let list_figures = |settings: &Self| {
+            [
+                settings.round_trip_ms + settings.jitter_ms,
+                settings.loss_percent,
+            ]
+        };
+        let [own, reference, mobile] =
+            [self, &Self::default(), &Self::default().with_mobile_links()].map(list_figures);
+        let [delay, loss] = std::array::from_fn(|index| {
+            (own[index] - reference[index]) / (mobile[index] - reference[index])
+        });
+        f64::max(delay, loss)
     }
 
     pub fn save(&self, path: &Path) -> Result<(), FileError> {

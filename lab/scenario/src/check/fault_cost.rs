@@ -1,10 +1,9 @@
 //! P1: a fault costs only the lost sites' share.
 
-use super::losses::{Loss, has_dense_snapshots, list_losses};
+use super::losses::{Loss, has_dense_snapshots, is_heavy_loss, list_losses};
 use super::response::Deviation;
 use super::run::Snapshot;
 use super::{DISPATCH_DEADLINE_S, Rule, Run, Verdict};
-use crate::Settings;
 use std::ops::Range;
 
 /// The rules of this file. They judge every sample after a setpoint's settling time, while the other
@@ -80,12 +79,13 @@ pub(super) fn check_fault_cost(run: &Run, deviations: &[Deviation]) -> [Rule; 4]
     [calm_rule, share_rule, survivors_rule, takeover_rule]
 }
 
-/// The periods in which a fault makes working links lossier than mobile ones, with their deadlines.
+/// The periods in which a fault makes the links of a gateway, or of half of the sites, lossier than mobile ones, with their
+/// deadlines. Fewer such sites count as lost.
 fn list_slow_link_periods(run: &Run) -> Vec<Range<f64>> {
-    let mobile_percent = Settings::default().with_mobile_links().loss_percent;
     let faults = run.traces.faults.iter().filter(|fault| {
-        fault.action.is_network()
-            && (fault.value).is_some_and(|percent| mobile_percent < percent && percent < 100.0)
+        is_heavy_loss(fault)
+            && (fault.nodes.iter().any(|id| id.is_gateway())
+                || 2 * fault.nodes.len() >= run.scenario.sites.len())
     });
     faults
         .map(|fault| fault.time_s..fault.get_end_s() + DISPATCH_DEADLINE_S)
@@ -98,10 +98,11 @@ impl Judgement<'_> {
         self.sample.settling_end_s > loss.prior_state.map_or(loss.start_s, |prior| prior.time_s)
     }
 
-    /// The lost sites' largest net power since the fault, plus twice their share of a new command.
-    fn compute_cost_w(&self, loss: &Loss) -> f64 {
-        let power_w = loss.get_bounds(self.sample.time_s).get_magnitude_w();
-        if self.has_new_command(loss) {
+    /// The lost sites' largest net power in the direction of `sign` since the fault, plus twice their share of a command
+    /// whose settling time has ended since.
+    fn compute_cost_w(&self, loss: &Loss, sign: f64) -> f64 {
+        let power_w = loss.get_bounds(self.sample.time_s).get_extreme_w(sign);
+        if self.sample.settling_end_s > loss.start_s {
             power_w + 2.0 * loss.capacity_share * self.command_w.abs()
         } else {
             power_w
@@ -120,8 +121,11 @@ impl Judgement<'_> {
             tolerance_w,
             ..
         } = *self.sample;
-        let costs_w = self.losses.iter().map(|loss| self.compute_cost_w(loss));
-        let cost_w = costs_w.fold(0.0, |sum_w, cost_w| sum_w + cost_w);
+        // Groups stop at different times, so only those with the same sign add up.
+        let [charging_w, discharging_w] = [-1.0, 1.0].map(|sign| {
+            (self.losses.iter()).fold(0.0, |sum_w, loss| sum_w + self.compute_cost_w(loss, sign))
+        });
+        let cost_w = f64::max(charging_w, discharging_w);
         let is_bounded = self.sample.get_error_w().abs() <= tolerance_w + cost_w;
         rule.expect_during((time_s, time_s), is_bounded, || {
             let allowance = match self.count_lost_sites() {
@@ -140,16 +144,18 @@ impl Judgement<'_> {
     fn compute_unavoidable_excess_w(&self, loss: &Loss, sign: f64) -> f64 {
         let time_s = self.sample.time_s;
         let Some(prior) = loss.prior_state.filter(|_| time_s < loss.first_return_s) else {
-            return self.compute_cost_w(loss);
+            return (self.compute_cost_w(loss, -1.0)).max(self.compute_cost_w(loss, 1.0));
         };
-        let mut counted_w = sign * prior.power_w;
-        if self.has_new_command(loss) {
-            let assigned_w = prior.balancing_flow_w + loss.capacity_share * self.command_w;
-            counted_w = counted_w.min(sign * assigned_w);
-        }
+        // If they offset more than the share of a new command, they must know that the lost sites have missed it.
+        let counted_w = sign
+            * if self.has_new_command(loss) {
+                prior.balancing_flow_w + loss.capacity_share * self.command_w
+            } else {
+                prior.power_w
+            };
         // The survivors continue a balancing ramp that the lost sites no longer mirror.
         let ramp_w = prior.flow_change_w_per_s.abs() * (time_s - prior.time_s);
-        loss.get_bounds(time_s).get_extreme_w(sign) - counted_w + ramp_w
+        (loss.get_bounds(time_s).get_extreme_w(sign) - counted_w).max(0.0) + ramp_w
     }
 
     /// A takeover at an uncertain instant errs toward the lower absolute power.

@@ -3,6 +3,8 @@
 use super::Run;
 use super::ramp::compute_deadline_s;
 use super::run::Snapshot;
+use super::timing::find_derate_onsets;
+use crate::{Fault, Settings};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -20,10 +22,6 @@ impl PowerBounds {
     /// The largest power in the direction of `sign`, as a magnitude.
     pub fn get_extreme_w(self, sign: f64) -> f64 {
         (sign * self.lowest_w).max(sign * self.highest_w)
-    }
-
-    pub fn get_magnitude_w(self) -> f64 {
-        self.highest_w.max(-self.lowest_w)
     }
 
     fn include_power(&mut self, power_w: f64) {
@@ -165,24 +163,70 @@ pub(super) fn list_losses(run: &Run) -> Vec<Loss> {
     if has_dense_snapshots(run) {
         (losses.iter_mut()).for_each(|loss| loss.add_measured_power(run));
     }
-    // The traces lack the power that a faulty battery was told to deliver, so its ratings bound it.
+    // The traces lack the power that a faulty battery was told to deliver, and when a site behind lossy links was
+    // omitted, so their ratings bound the cost.
     let segments = run.topology.segments.iter();
-    let fault_indexes: BTreeSet<_> = (segments.flat_map(|segment| &segment.battery_faults))
+    let battery_fault_indexes: BTreeSet<_> = (segments.flat_map(|segment| &segment.battery_faults))
         .map(|(_, fault_index)| *fault_index)
         .collect();
-    for fault in fault_indexes.iter().map(|index| &run.traces.faults[*index]) {
-        let site_indexes = (fault.nodes.iter()).filter_map(|id| run.scenario.find_site_index(*id));
+    for (index, fault) in run.traces.faults.iter().enumerate() {
         let end_s = fault.get_end_s().min(run.duration_s);
-        let period = fault.time_s..end_s + compute_deadline_s(run, end_s);
+        let periods = if battery_fault_indexes.contains(&index) {
+            list_deadline_periods(run, fault.time_s..end_s)
+        } else if is_heavy_loss(fault) {
+            vec![fault.time_s..end_s + compute_deadline_s(run, end_s)]
+        } else {
+            continue;
+        };
+        let site_indexes = (fault.nodes.iter()).filter_map(|id| run.scenario.find_site_index(*id));
         losses.push(Loss::new(
             run,
             site_indexes.collect(),
             &[fault.time_s],
-            vec![period],
+            periods,
         ));
     }
     losses.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
     losses
+}
+
+/// Whether `fault` makes working links lossier than mobile ones.
+pub(super) fn is_heavy_loss(fault: &Fault) -> bool {
+    let mobile_percent = Settings::default().with_mobile_links().loss_percent;
+    fault.action.is_network()
+        && (fault.value).is_some_and(|percent| mobile_percent < percent && percent < 100.0)
+}
+
+/// Returns the periods from each event that can reveal a battery's fault of `period` until its deadline.
+fn list_deadline_periods(run: &Run, period: Range<f64>) -> Vec<Range<f64>> {
+    let change_times_s = run.changes.iter().map(|change| change.time_s);
+    let mut times_s = Vec::from_iter(
+        (change_times_s.chain(run.fault_times.iter().copied()).chain(
+            find_derate_onsets(run)
+                .into_iter()
+                .map(|(time_s, _)| time_s),
+        ))
+        .filter(|time_s| period.contains(time_s))
+        .chain([period.start, period.end]),
+    );
+    times_s.sort_by(f64::total_cmp);
+    merge_periods(
+        times_s
+            .into_iter()
+            .map(|time_s| time_s..time_s + compute_deadline_s(run, time_s)),
+    )
+}
+
+/// `periods` are sorted by their starts.
+fn merge_periods(periods: impl Iterator<Item = Range<f64>>) -> Vec<Range<f64>> {
+    let mut merged: Vec<Range<f64>> = Vec::new();
+    for period in periods {
+        match merged.last_mut() {
+            Some(last) if period.start <= last.end => last.end = last.end.max(period.end),
+            _ => merged.push(period),
+        }
+    }
+    merged
 }
 
 /// A site counts as lost from each start and end of an outage or a recorded stall until that event's
@@ -217,14 +261,11 @@ fn list_outage_losses(run: &Run) -> Vec<Loss> {
     sites_by_edges.remove(&Vec::new());
     let losses = sites_by_edges.into_iter().map(|(key, site_indexes)| {
         let edges_s: Vec<_> = key.into_iter().map(f64::from_bits).collect();
-        let mut periods: Vec<Range<f64>> = Vec::new();
-        for &edge_s in &edges_s {
-            let deadline_s = find_deadline_s(edge_s);
-            match periods.last_mut() {
-                Some(last) if edge_s <= last.end => last.end = last.end.max(deadline_s),
-                _ => periods.push(edge_s..deadline_s),
-            }
-        }
+        let periods = merge_periods(
+            edges_s
+                .iter()
+                .map(|&edge_s| edge_s..find_deadline_s(edge_s)),
+        );
         Loss::new(run, site_indexes, &edges_s, periods)
     });
     losses.collect()

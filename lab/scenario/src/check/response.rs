@@ -8,11 +8,11 @@ use super::tracking::find_worst_error;
 use super::{
     DISPATCH_DEADLINE_S, FaultEventFigures, PowerError, Run, SetpointFigures, TrackingFigures,
 };
-use crate::{Fault, FaultAction, Settings};
+use crate::{Fault, FaultAction};
 
 /// The settling time: how long after a setpoint change an error is neither a fault's nor the worst.
 const SETTLING_TIME_S: f64 = 0.3;
-/// The same with field inverters, or on links slower than the reference ones.
+/// The same with field inverters or mobile links.
 const SLOW_SETTLING_TIME_S: f64 = 0.7;
 /// A fault's effect can be delayed this long, by a reversion timeout of 3 s on a timer that is 2 s late.
 const MIN_FAULT_WINDOW_S: f64 = 5.0;
@@ -61,11 +61,15 @@ impl Deviation {
 
 /// The settling time of a setpoint change for which the ramp limits need less.
 fn get_min_settling_time_s(run: &Run) -> f64 {
-    if run.scenario.settings.has_slower_links(&Settings::default()) || run.has_field_inverters {
-        SLOW_SETTLING_TIME_S
+    let slowness = if run.has_field_inverters {
+        1.0
     } else {
-        SETTLING_TIME_S
-    }
+        run.scenario
+            .settings
+            .compute_link_slowness()
+            .clamp(0.0, 1.0)
+    };
+    SETTLING_TIME_S + slowness * (SLOW_SETTLING_TIME_S - SETTLING_TIME_S)
 }
 
 /// Returns one deviation per sample of the summed power.

@@ -24,7 +24,7 @@ pub(super) fn is_degraded(scenario: &Scenario) -> bool {
 
 /// Whether the links are slower than mobile ones.
 pub(super) fn has_slow_links(settings: &Settings) -> bool {
-    settings.has_slower_links(&Settings::default().with_mobile_links())
+    settings.compute_link_slowness() > 1.0
 }
 
 /// Returns the time after a fault event from which the range binds.

@@ -98,6 +98,58 @@ fn without_a_fault_only_the_tolerance_applies_from_the_settling_time() {
 }
 
 #[test]
+fn settling_time_grows_from_the_reference_links_to_mobile_ones() {
+    let mut fleet = build_equal_fleet(REVERSAL, &[]);
+    for (loss_percent, settled_s) in [(2.1, 20.913), (3.5, 21.1), (5.0, 21.3)] {
+        fleet.scenario.settings.loss_percent = loss_percent;
+        assert_broken_rules(&fleet, &[(20.6..settled_s - 0.005, 0.0, 0.0)], &[]);
+        assert_broken_rules(
+            &fleet,
+            &[(20.6..settled_s + 0.015, 0.0, 0.0)],
+            &["calm_tolerance"],
+        );
+    }
+}
+
+#[test]
+fn command_that_has_settled_before_a_loss_adds_nothing() {
+    let commands = [(0.0, 1000), (20.05, -1000)];
+    let fleet = build_equal_fleet(&commands, &[build_loss(FaultAction::Kill, 100.0)]);
+    let held = [(0.0..20.05, 250.0, 750.0), (20.05..21.2, -250.0, -750.0)];
+    for (survivors_kw, expected) in [(-741.0, &[][..]), (-739.0, &["lost_share"])] {
+        let phases = [&held[..], &[(21.2..21.8, 0.0, survivors_kw)]].concat();
+        assert_broken_rules(&fleet, &phases, expected);
+    }
+}
+
+#[test]
+fn groups_with_opposite_powers_do_not_add_their_costs() {
+    let kills = [(0..1, LOSS_S), (1..2, LOSS_S + 0.1)]
+        .map(|(sites, time_s)| build_fault(FaultAction::Kill, sites, time_s, 100.0));
+    let fleet = build_equal_fleet(CONSTANT, &kills);
+    for (power_w, expected) in [(791e3, &[][..]), (789e3, &["lost_share"])] {
+        let mut traces = construct_traces(&fleet, &[(0.0..71.0, 0.0, 1000.0)]);
+        change_power(&mut traces, 21.2..21.5, |_| power_w);
+        for row in traces.batteries.iter_mut().filter(|row| row.site_id.0 < 2) {
+            row.power_w = [200e3, -200e3][row.site_id.0 as usize];
+            row.net_energy_wh = row.power_w * row.time_s / 3600.0;
+        }
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_eq!(list_broken_rules(&report), expected, "{report}");
+    }
+}
+
+#[test]
+fn offset_of_a_power_that_lost_sites_no_longer_deliver_is_an_early_takeover() {
+    let fleet = build_equal_fleet(REVERSAL, &[build_loss(FaultAction::Partition, 100.0)]);
+    let prior = (0.0..20.6, 250.0, 750.0);
+    for (lost_kw, expected) in [(250.0, &[][..]), (-250.0, &["no_early_takeover"])] {
+        let phases = [prior.clone(), (20.6..22.5, lost_kw, -1250.0)];
+        assert_broken_rules(&fleet, &phases, expected);
+    }
+}
+
+#[test]
 fn loss_costs_at_most_the_lost_net_power_until_the_deadline() {
     let fleet = build_equal_fleet(CONSTANT, &[build_loss(FaultAction::Kill, 100.0)]);
     assert_broken_rules(&fleet, &[(21.2..30.5, 0.0, 741.0)], &[]);
@@ -232,11 +284,12 @@ fn fault_that_loses_no_site_costs_nothing() {
 }
 
 #[test]
-fn battery_fault_costs_at_most_its_rating() {
+fn battery_fault_costs_at_most_its_rating_until_the_deadline() {
     let trip = build_fault(FaultAction::BatteryTrip, 0..1, LOSS_S, 100.0);
     let fleet = build_equal_fleet(CONSTANT, &[trip]);
     let rating_kw = fleet.scenario.sites[0].nameplate.get_rating().0 as f64 / 1e3;
     assert_broken_rules(&fleet, &[(21.2..22.0, 0.0, 991.0 - rating_kw)], &[]);
+    assert_broken_rules(&fleet, &[(31.2..32.0, 0.0, 989.0)], &["calm_tolerance"]);
     let report = check_promises(
         &fleet.scenario,
         &construct_traces(&fleet, &[(21.2..22.0, 0.0, 989.0 - rating_kw)]),
@@ -246,13 +299,20 @@ fn battery_fault_costs_at_most_its_rating() {
 
 #[test]
 fn links_that_are_lossier_than_mobile_ones_may_be_short() {
-    for (percent, expected) in [(5.0, &["lost_share"][..]), (6.0, &[])] {
+    // The error is beyond one site's rating.
+    let half_count = SITE_COUNT as u32 / 2;
+    for (site_count, percent, expected) in [
+        (half_count, 5.0, &["lost_share"][..]),
+        (half_count, 6.0, &[]),
+        (1, 6.0, &["lost_share"]),
+    ] {
         let loss = Fault {
             value: Some(percent),
-            ..build_loss(FaultAction::Loss, 5.0)
+            ..build_fault(FaultAction::Loss, 0..site_count, LOSS_S, 5.0)
         };
         let mut fleet = build_equal_fleet(CONSTANT, &[]);
-        let mut traces = construct_traces(&fleet, &[(21.2..22.0, 0.0, 0.0)]);
+        let rating_kw = fleet.scenario.sites[0].nameplate.get_rating().0 as f64 / 1e3;
+        let mut traces = construct_traces(&fleet, &[(21.2..22.0, 0.0, 989.0 - rating_kw)]);
         fleet.scenario.faults.push(loss);
         traces.faults.clone_from(&fleet.scenario.faults);
         let report = check_promises(&fleet.scenario, &traces);
