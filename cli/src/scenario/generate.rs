@@ -85,8 +85,9 @@ pub struct Arguments {
     #[arg(long, value_name = "POPULATION", default_value_t, value_parser = build_name_parser::<InverterPopulation>(), help_heading = "Fleet")]
     inverters: InverterPopulation,
     /// The inverters' reversion timers: exact, up to 1 s early, up to 2 s late, or a mix of the last two
-    #[arg(long, value_name = "POPULATION", default_value_t, value_parser = build_name_parser::<TimerPopulation>(), help_heading = "Fleet")]
-    timers: TimerPopulation,
+    /// [default: exact with ideal inverters, otherwise mixed]
+    #[arg(long, value_name = "POPULATION", value_parser = build_name_parser::<TimerPopulation>(), help_heading = "Fleet")]
+    timers: Option<TimerPopulation>,
     /// Kind of mesh
     #[arg(long, default_value_t, value_parser = build_name_parser::<MeshKind>(), help_heading = "Fleet")]
     mesh: MeshKind,
@@ -180,7 +181,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         batteries_path: arguments.batteries,
         has_uneven_sites: arguments.uneven_sites,
         inverters: arguments.inverters,
-        timers: arguments.timers,
+        timers: (arguments.timers).unwrap_or(TimerPopulation::from_inverters(arguments.inverters)),
         mesh: arguments.mesh,
         links_path: arguments.links,
         fault_presets: arguments.faults,

@@ -33,8 +33,8 @@ pub struct Arguments {
     #[arg(long, value_name = "POPULATION", default_value_t, value_parser = build_name_parser::<InverterPopulation>())]
     inverters: InverterPopulation,
     /// As for `scenario generate`
-    #[arg(long, value_name = "POPULATION", default_value_t, value_parser = build_name_parser::<TimerPopulation>())]
-    timers: TimerPopulation,
+    #[arg(long, value_name = "POPULATION", value_parser = build_name_parser::<TimerPopulation>())]
+    timers: Option<TimerPopulation>,
     /// Keep each run's scenario and report in DIRECTORY/WORKLOAD-SEED
     #[arg(long, value_name = "DIRECTORY")]
     output: Option<PathBuf>,
@@ -86,7 +86,7 @@ fn simulate_seed(
 ) -> Result<SeedOutcome> {
     let scenario = generate_scenario(&GeneratorOptions {
         inverters: arguments.inverters,
-        timers: arguments.timers,
+        timers: (arguments.timers).unwrap_or(TimerPopulation::from_inverters(arguments.inverters)),
         ..workload.build_options(arguments.sites, seed)
     })?;
     let directory = (arguments.output.as_ref()).map(|path| path.join(format!("{workload}-{seed}")));

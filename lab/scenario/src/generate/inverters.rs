@@ -62,6 +62,16 @@ pub enum TimerPopulation {
     Mixed,
 }
 
+impl TimerPopulation {
+    /// Returns the timers that `inverters` have unless others are requested.
+    pub fn from_inverters(inverters: InverterPopulation) -> Self {
+        match inverters {
+            InverterPopulation::Ideal => Self::Exact,
+            _ => Self::Mixed,
+        }
+    }
+}
+
 /// Draws each site's reversion timer. An empty list of `inverters` is filled with ideal ones if needed.
 pub fn assign_timers(
     population: TimerPopulation,
