@@ -16,6 +16,7 @@ use nexbridge_fleet::{
 use nexbridge_migration::manifest::version_1::is_version_1;
 use nexbridge_settlement::Schedule;
 use nexbridge_types::keys::SignerKey;
+use nexbridge_types::manifest::DEFAULT_EPOCH_PERIOD_MS;
 use nexbridge_types::{FleetTime, Member, NodeId};
 use nexbridged::gateway::ConnectionArguments;
 use nexbridged::ratings::RatingArguments;
@@ -48,6 +49,13 @@ pub enum Command {
         id: NodeId,
         #[command(flatten)]
         ratings: RatingArguments,
+        #[command(flatten)]
+        options: ChangeOptions,
+    },
+    /// Replace the time between two epochs, on which the speed of a takeover depends
+    SetEpochPeriod {
+        #[arg(value_name = "MILLISECONDS", long = "milliseconds", default_value_t = DEFAULT_EPOCH_PERIOD_MS)]
+        period_ms: u32,
         #[command(flatten)]
         options: ChangeOptions,
     },
@@ -137,6 +145,9 @@ pub fn run(command: Command) -> Result<()> {
             Change::SetRatings(id, ratings.build_nameplate(id)?),
             &options,
         ),
+        Command::SetEpochPeriod { period_ms, options } => {
+            commit_change(Change::SetEpochPeriod { period_ms }, &options)
+        }
         Command::EndPeriod(options) => commit_change(Change::EndPeriod, &options),
         Command::Waive {
             gateway,

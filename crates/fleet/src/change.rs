@@ -24,6 +24,9 @@ pub enum Change {
     /// Replaces the keys and the address of the member with the same id, and keeps its links.
     Rekey(Member),
     SetRatings(NodeId, Nameplate),
+    SetEpochPeriod {
+        period_ms: u32,
+    },
     AddOperator(SignerKey),
     RemoveOperator(SignerKey),
     /// Ends the settlement period with the current interval.
@@ -132,6 +135,13 @@ impl Change {
                     "site {id} already has these ratings"
                 );
                 current.nameplate = nameplate;
+            }
+            &Self::SetEpochPeriod { period_ms } => {
+                ensure!(
+                    old.parameters.epoch_period_ms != period_ms,
+                    "the epoch period is already {period_ms} ms"
+                );
+                new.parameters.epoch_period_ms = period_ms;
             }
             Self::AddOperator(key) if operator_keys.contains(key) => {
                 bail!("{} is already an operator key", hex::encode(key.0))

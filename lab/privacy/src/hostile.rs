@@ -128,6 +128,7 @@ impl HostileNeighbor {
             time: None,
             // The target stays in service while the claimed age is under half of the latency.
             latency_ms: 30_000,
+            base_period: Default::default(),
             duration_ms: 30_000,
             suspects_loss: false,
             held_commands: Default::default(),

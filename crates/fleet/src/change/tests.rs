@@ -265,3 +265,19 @@ fn a_majority_of_the_gateways_cannot_be_waived() {
         "must be a majority",
     );
 }
+
+#[test]
+fn epoch_period_changes_only_to_another_valid_value() {
+    let (_temporary, _, mut authority) = create_authority(&build_specification(8, None));
+    let mut set_period = |period_ms| {
+        let outcome = authority.commit_change(&Change::SetEpochPeriod { period_ms });
+        let error = outcome.err().map(|error| format!("{error:#}"));
+        (error, authority.get_manifest().parameters.epoch_period_ms)
+    };
+    assert_eq!(set_period(750), (None, 750));
+    for (period_ms, expected) in [(750, "already 750 ms"), (0, "epoch_period_ms is 0")] {
+        let (error, current_ms) = set_period(period_ms);
+        assert!(error.unwrap().contains(expected));
+        assert_eq!(current_ms, 750);
+    }
+}

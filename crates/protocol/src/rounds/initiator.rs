@@ -64,6 +64,7 @@ impl Rounds {
             suspects_loss: (self.silence_found_at.take())
                 .is_some_and(|time| now - time < REVERT_TIMEOUT)
                 && is_silence_suspect,
+            base_period: parameters.get_epoch_period().into(),
             held_commands: self.issuer.list_held_commands(now).map(Into::into),
             basis: Basis::None,
         };

@@ -89,7 +89,11 @@ impl Issuer {
 
     fn get_usual_timing(&self, parameters: &FleetParameters) -> LeaseTiming {
         let duration = self.latency.get_duration();
-        build_timing(parameters, duration, self.latency.limit_latency(duration))
+        build_timing(
+            parameters.get_epoch_period(),
+            duration,
+            self.latency.limit_latency(duration),
+        )
     }
 
     /// Takes the lease that this node holds after each of its announcements.

@@ -104,6 +104,7 @@ impl Site {
             time: initiator.is_gateway().then(|| self.get_true_time()),
             duration_ms: 400,
             latency_ms: 400,
+            base_period: PERIOD.into(),
             suspects_loss: false,
             held_commands: Default::default(),
             basis: Basis::Lease(lease),

@@ -6,7 +6,7 @@ use super::lease::{AnnouncedLease, CoarsePower, Milliseconds};
 use super::record::{decode_value, encode_value};
 use crate::fleet_clock::{TimeHint, TimeSource};
 use bytes::BufMut;
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, LeaseTiming, Topic};
+use nexbridge_dispatch::{FleetTotals, INSTANT_MARGIN, LANE_COUNT, LaneUnit, LeaseTiming, Topic};
 use nexbridge_types::service::TotalsSource;
 use nexbridge_types::signed::{Signature, is_valid_signature, sign_bytes};
 use nexbridge_types::{
@@ -112,6 +112,8 @@ pub struct Statement {
     pub duration_ms: u16,
     /// That duration, as far as it shows how long an announcement travels.
     pub latency_ms: u16,
+    /// The period in the initiator's manifest, so that all sites change theirs together. Only a gateway's counts.
+    pub base_period: Milliseconds,
     /// The epoch sums the power that its basis assigns to the omitted sites at these two commands.
     pub held_commands: [CoarsePower; 2],
     pub basis: Basis,
@@ -156,8 +158,13 @@ impl Statement {
     }
 
     pub(crate) fn get_timing(&self, parameters: &FleetParameters) -> LeaseTiming {
+        let base_period = if self.initiator.is_gateway() {
+            Duration::from(self.base_period).max(INSTANT_MARGIN)
+        } else {
+            parameters.get_epoch_period()
+        };
         build_timing(
-            parameters,
+            base_period,
             self.get_duration(),
             Duration::from_millis(self.latency_ms.into()),
         )
@@ -186,11 +193,11 @@ impl fmt::Display for Statement {
 
 /// The period follows the `duration` of an epoch, and all other times the `latency`.
 pub(crate) fn build_timing(
-    parameters: &FleetParameters,
+    base_period: Duration,
     duration: Duration,
     latency: Duration,
 ) -> LeaseTiming {
-    let timing = LeaseTiming::new(parameters.get_epoch_period(), duration);
+    let timing = LeaseTiming::new(base_period, duration);
     LeaseTiming {
         latency: timing.latency.min(latency),
         ..timing

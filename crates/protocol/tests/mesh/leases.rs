@@ -445,3 +445,27 @@ fn exit_of_a_drained_site_moves_no_power() {
     }
     assert_eq!(network.get_site_count(6), Some(5));
 }
+
+#[test]
+fn sites_with_different_periods_in_their_manifests_keep_the_power_while_they_balance() {
+    for period_ms in [300, 2_000] {
+        let mut network = start_ring(1, 10.0);
+        network.manifest.parameters.epoch_period_ms = period_ms;
+        let manifests = Vec::from_iter(network.manifest.build_node_manifests());
+        for (index, manifest) in manifests.into_iter().enumerate().rev() {
+            network.hosts[index].observer.output =
+                Some(ServiceOutput::ApplyManifest(Box::new(manifest)));
+            for _ in 0..100 {
+                network.run_for(0.02);
+                assert!((sum_power_w(&network) - COMMAND_W).abs() <= COMMAND_W / 100);
+            }
+        }
+        for host in &network.hosts[..6] {
+            let initiated_count = host.node.get_counters().epochs_initiated;
+            assert!(
+                initiated_count <= 2,
+                "a site has started {initiated_count} epochs"
+            );
+        }
+    }
+}
