@@ -71,7 +71,7 @@ pub struct Schedule {
 
 impl Schedule {
     /// Takes leases in any order. One with the `announced_at` of another replaces it.
-    pub fn insert_lease(&mut self, now: Instant, lease: Lease) {
+    pub fn insert_lease(&mut self, now: Instant, mut lease: Lease) {
         self.remove_lease(lease.announced_at);
         // The survivors count on this site's power until `lease` starts, even if it has since heard an island's lease.
         if lease.own_hold.is_some() {
@@ -82,6 +82,17 @@ impl Schedule {
                 self.extend_lease(lease.times.start);
             }
         }
+        // Nor may an island's later lease replace that power by a ramp of its own.
+        let held = (self.leases.iter()).filter(|other| other.holds_command && !lease.holds_command);
+        let hold_ends = held.filter_map(|other| {
+            Some(
+                other.own_hold?.hold.latest_end.max(other.times.start)
+                    + other.timing.get_switch_duration(),
+            )
+        });
+        lease.times.start = hold_ends
+            .fold(lease.times.start, Instant::max)
+            .min(lease.times.end);
         let index = (self.leases).partition_point(|other| other.announced_at < lease.announced_at);
         self.leases.insert(index, lease);
         // A lease cancels the earlier ones that would start after it.

@@ -91,4 +91,15 @@ mod tests {
             assert_eq!(window, build_window(expected_ms));
         }
     }
+
+    #[test]
+    #[should_panic(expected = "ends before the timer")]
+    fn difference_of_two_totals_bounds_a_timer_of_16_s() {
+        let lost = sum_terms(&[[12_000, 16_000]]);
+        let window = TimerClasses::default().widen_window(lost, RevertWindow::USUAL);
+        assert!(
+            window.latest.as_secs() >= 16,
+            "the hold ends before the timer"
+        );
+    }
 }

@@ -117,7 +117,7 @@ fn command_that_has_settled_before_a_loss_adds_nothing() {
     let fleet = build_equal_fleet(&commands, &[build_loss(FaultAction::Kill, 100.0)]);
     let held = [(0.0..20.05, 250.0, 750.0), (20.05..21.2, -250.0, -750.0)];
     for (survivors_kw, expected) in [(-741.0, &[][..]), (-739.0, &["lost_share"])] {
-        let phases = [&held[..], &[(21.2..21.8, 0.0, survivors_kw)]].concat();
+        let phases = [&held[..], &[(21.2..23.0, 0.0, survivors_kw)]].concat();
         assert_broken_rules(&fleet, &phases, expected);
     }
 }

@@ -114,7 +114,7 @@ fn settling_time_is_longer_with_field_inverters_mobile_links_and_ramp_limits() {
     type Change = fn(&mut IdealFleet);
     let cases: [(Change, f64); 4] = [
         (|_| {}, 0.3),
-        (|fleet| fleet.scenario.settings.round_trip_ms = 200.0, 0.7),
+        (|fleet| fleet.scenario.settings.round_trip_ms = 290.0, 0.7),
         (
             |fleet| fleet.scenario.inverters = vec![FIELD_INVERTER; SITE_COUNT],
             0.7,
