@@ -72,6 +72,10 @@ pub struct EpochResult {
 
 /// The result whose sites an epoch counts separately, to tell whether any of them is missing.
 #[derive(Clone, Copy, Serialize, Deserialize)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly every statement has a lease"
+)]
 pub enum Basis {
     None,
     /// That of an earlier term, until this term has a result.
