@@ -174,9 +174,21 @@ fn format_status(status: &Status) -> Vec<String> {
                 .zip(status.reachable_site_count))
             .map(|(ratio_count, site_count)| {
                 format!(
-                    "by ratio consensus at {ratio_count} sites, gathered at {}",
-                    site_count.saturating_sub(ratio_count)
+                    "by ratio consensus at {ratio_count} sites, gathered at {}{}",
+                    site_count.saturating_sub(ratio_count),
+                    format_ratio_share(status.ratio_consensus.mean_percent)
                 )
+            }),
+        ),
+        (
+            "Offer curves",
+            (status.ratio_consensus.is_curve_from_ratio).map(|is_from_ratio| {
+                let source = if is_from_ratio {
+                    "by ratio consensus"
+                } else {
+                    "gathered"
+                };
+                source.to_owned() + &format_ratio_share(status.ratio_consensus.curve_percent)
             }),
         ),
         (
@@ -192,6 +204,12 @@ fn format_status(status: &Status) -> Vec<String> {
     (alarms.chain(rows))
         .map(|(name, value)| format!("{name:<15} {}", value.as_deref().unwrap_or("unknown")))
         .collect()
+}
+
+fn format_ratio_share(percent: Option<f64>) -> String {
+    percent.map_or(String::new(), |percent| {
+        format!("; ratio consensus {percent}% of the time")
+    })
 }
 
 fn format_settlement(progress: &SettlementProgress, site_count: u32) -> String {

@@ -198,6 +198,18 @@ pub struct SettlementProgress {
     pub newest_saved_interval: Option<u64>,
 }
 
+/// The gather supplies whatever ratio consensus does not. The shares are of the last 10 minutes, as far as this gateway
+/// has had results in them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RatioConsensusStatus {
+    /// Whether the summed offer curve in use comes from ratio consensus, which takes `finish = "diffuse"`.
+    pub is_curve_from_ratio: Option<bool>,
+    /// The share of the time for which it did.
+    pub curve_percent: Option<f64>,
+    /// The share of the reachable sites' time in which they balanced toward the mean from ratio consensus.
+    pub mean_percent: Option<f64>,
+}
+
 /// One gateway's view of the fleet. Measured figures are null until the first round has finished,
 /// and keep their last values while `is_fresh` is false.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -290,6 +302,9 @@ pub struct Status {
     pub unbalanced_site_count: Option<u32>,
     /// Sites that balance toward the mean from ratio consensus. The other reachable ones use the gathered mean.
     pub ratio_mean_site_count: Option<u32>,
+    /// Which totals come from ratio consensus, and for what share of the time.
+    #[serde(default)]
+    pub ratio_consensus: RatioConsensusStatus,
     /// How far the sites have saved their intervals.
     pub settlement: SettlementProgress,
     /// The software of the reachable sites when they were last listed, oldest first.

@@ -31,6 +31,8 @@ import { getElement } from "./poll.js";
  * @property {string[]} reachable_gateways
  * @property {"unknown" | "idle" | "balanced" | "limited_by_power"} balancing
  * @property {number | null} unbalanced_site_count
+ * @property {number | null} ratio_mean_site_count
+ * @property {{is_curve_from_ratio: boolean | null, curve_percent: number | null, mean_percent: number | null}} ratio_consensus
  * @property {{due_interval: number | null, saved_site_count: number, counted_site_count: number}} settlement
  * @property {{version: string, site_count: number}[]} versions
  */
@@ -119,7 +121,16 @@ function showPower(status) {
 }
 
 /** @param {Status} status */
+function showConsensus({ ratio_mean_site_count: siteCount, ratio_consensus: consensus }) {
+  if (consensus.mean_percent === null) return showTile("consensus", "–", "Unknown");
+  const uses = [...(siteCount ? ["Mean"] : []), ...(consensus.is_curve_from_ratio ? ["Curves"] : [])];
+  const shares = `Last 10 min: mean ${consensus.mean_percent}%, curves ${consensus.curve_percent}%`;
+  showTile("consensus", uses.join(", ") || "Not in use", `Mean at ${siteCount} sites\n${shares}`);
+}
+
+/** @param {Status} status */
 function showSites(status) {
+  showConsensus(status);
   showTile(
     "unreachable",
     `${status.unreachable_site_count} of ${status.site_count}`,

@@ -248,6 +248,7 @@ pub fn convert_status(status: &Status) -> StatusRow {
         unreachable_capacity_wh: status.unreachable_capacity_wh,
         age_s: status.age_s,
         ratio_mean_site_count: status.ratio_mean_site_count,
+        is_curve_from_ratio: status.ratio_consensus.is_curve_from_ratio,
         is_balancing_power_limited: match status.balancing {
             BalancingState::Unknown | BalancingState::Idle => None,
             BalancingState::Balanced => Some(false),

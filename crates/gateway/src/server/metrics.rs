@@ -252,6 +252,21 @@ fn list_gauges(
             status.ratio_mean_site_count.map(f64::from),
         ),
         (
+            "ratio_mean_share",
+            "Share of the sites' last 10 minutes in which they used the mean from ratio consensus",
+            (status.ratio_consensus.mean_percent).map(|percent| percent / 100.0),
+        ),
+        (
+            "ratio_curve_in_use",
+            "1 if the summed offer curve comes from ratio consensus, and 0 if from the gather",
+            status.ratio_consensus.is_curve_from_ratio.map(f64::from),
+        ),
+        (
+            "ratio_curve_share",
+            "Share of the last 10 minutes in which the summed offer curve came from ratio consensus",
+            (status.ratio_consensus.curve_percent).map(|percent| percent / 100.0),
+        ),
+        (
             "unreachable_sites",
             "Sites outside this gateway's component",
             status.unreachable_site_count.map(f64::from),

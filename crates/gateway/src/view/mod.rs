@@ -6,6 +6,7 @@ mod commands;
 mod events;
 mod integrity;
 pub(crate) mod mesh;
+mod ratio_shares;
 mod releases;
 mod request;
 mod roster;
@@ -30,6 +31,7 @@ use nexbridge_types::{
     FleetParameters, FleetTime, GatewaySet, Instant, Manifest, NodeId, NodeManifest, Power,
     RoundReport, ServiceEvent, Setpoint,
 };
+use ratio_shares::RatioShares;
 use roster::Roster;
 use shortfall::MeasuredCommand;
 use std::ops::Range;
@@ -83,6 +85,7 @@ pub struct FleetView {
     admission: Admission,
     event_detector: EventDetector,
     roster: Roster,
+    ratio_shares: RatioShares,
     settlement: SettlementProgress,
     audit: AuditHandle,
 }
@@ -110,6 +113,7 @@ impl FleetView {
             admission: Admission::new(watermark, now),
             event_detector: EventDetector::default(),
             roster: Roster::new(outages),
+            ratio_shares: RatioShares::default(),
             settlement: SettlementProgress::default(),
             audit: AuditHandle::default(),
         }
@@ -152,6 +156,9 @@ impl FleetView {
     }
 
     pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        if let ServiceEvent::Round(report) = event {
+            self.ratio_shares.handle_result(now, *report);
+        }
         match (event, &mut self.round) {
             (&(ServiceEvent::Round(report) | ServiceEvent::Total(report)), _) => {
                 self.handle_round(now, report)

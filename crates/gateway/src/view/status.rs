@@ -119,6 +119,7 @@ impl FleetView {
                 Some(_) => BalancingState::Unknown,
             },
             ratio_mean_site_count: report.map(|report| report.ratio_mean_site_count),
+            ratio_consensus: self.ratio_shares.build_status(now),
             unbalanced_site_count: report.map(|report| report.unbalanced_site_count),
             settlement: SettlementProgress {
                 interval_s: self.parameters.settlement_interval_s,

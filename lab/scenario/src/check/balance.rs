@@ -6,6 +6,7 @@ use super::throughput::check_throughput;
 use super::topology::{STOPPED, Segment};
 use super::{BalancePhase, DISPATCH_DEADLINE_S, Distribution, Figures, Rule, Run};
 use crate::Site;
+use nexbridge_types::manifest::Finish;
 use std::collections::BTreeMap;
 
 pub(crate) const BAND_POINTS: f64 = 2.0;
@@ -72,9 +73,7 @@ pub(super) fn check_balance(run: &Run, figures: &mut Figures) -> Vec<Rule> {
         }
     }
     figures.balance_phases = rules.phases;
-    let status_rows = slice_by_time(&run.traces.status, DEADLINE_S, run.duration_s, |row| {
-        row.time_s
-    });
+    let status_rows = slice_by_time(&run.traces.status, 0.0, run.duration_s, |row| row.time_s);
     let ratio_percents = status_rows.iter().filter_map(|row| {
         Some(
             100.0 * f64::from(row.ratio_mean_site_count?)
@@ -83,6 +82,13 @@ pub(super) fn check_balance(run: &Run, figures: &mut Figures) -> Vec<Rule> {
     });
     figures.ratio_mean_percent =
         Distribution::new(ratio_percents.collect()).map(|percents| percents.mean);
+    if run.scenario.settings.finish == Finish::Diffuse {
+        let percents = status_rows
+            .iter()
+            .filter_map(|row| Some(100.0 * f64::from(row.is_curve_from_ratio?)));
+        figures.ratio_curve_percent =
+            Distribution::new(percents.collect()).map(|percents| percents.mean);
+    }
     figures.final_spread_points = run.snapshots.last().and_then(|snapshot| {
         run.measure_connected_charge(snapshot)
             .map(|(lowest, highest)| highest.max(-lowest))

@@ -88,8 +88,10 @@ pub struct Figures {
     pub balance_phases: Vec<BalancePhase>,
     /// Largest distance of a connected site from the mean, in the last battery rows.
     pub final_spread_points: Option<f64>,
-    /// After the first minute, the share of the sites that used the mean from ratio consensus.
+    /// The share of the sites' time in which they used the mean from ratio consensus.
     pub ratio_mean_percent: Option<f64>,
+    /// With `diffuse`, the share of the time in which the summed offer curve came from it.
+    pub ratio_curve_percent: Option<f64>,
     /// From the end of an interval until a site that stayed connected had saved it.
     pub save_time_s: Option<Distribution>,
     pub saved_copy_count: usize,
@@ -152,6 +154,10 @@ impl Figures {
         add_row(
             "Mean by ratio consensus",
             (self.ratio_mean_percent).map(|percent| format!("{percent:.1}% of the time")),
+        );
+        add_row(
+            "Curves by ratio consensus",
+            (self.ratio_curve_percent).map(|percent| format!("{percent:.1}% of the time")),
         );
         add_row(
             "Final charge spread",

@@ -132,6 +132,8 @@ pub struct StatusRow {
     pub is_balancing_power_limited: Option<bool>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ratio_mean_site_count: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_curve_from_ratio: Option<bool>,
 }
 
 /// Optional `run.json`: figures of the whole run.

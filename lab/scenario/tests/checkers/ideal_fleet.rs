@@ -213,6 +213,7 @@ impl IdealFleet {
                     ),
                     age_s: Some(age_s),
                     ratio_mean_site_count: None,
+                    is_curve_from_ratio: None,
                     is_balancing_power_limited: Some(true),
                 });
             }

@@ -6,10 +6,11 @@ use rusqlite::Connection;
 use std::path::Path;
 
 /// They follow `SCHEMA`. A file's `user_version` counts those that it has; release 0.2.0 has the first, and 0.3.0 two.
-fn list_migrations() -> [String; 3] {
+fn list_migrations() -> [String; 4] {
     [
         "ALTER TABLE power ADD COLUMN min_age_ms INTEGER; ALTER TABLE power ADD COLUMN max_age_ms INTEGER;".into(),
         "ALTER TABLE power ADD COLUMN is_command_known INTEGER;".into(),
+        "ALTER TABLE power ADD COLUMN ratio_mean_percent INTEGER; ALTER TABLE power ADD COLUMN is_curve_from_ratio INTEGER;".into(),
         digests::build_migration(),
     ]
 }
