@@ -21,6 +21,7 @@ mod limits;
 mod mean;
 mod meter;
 mod offer;
+pub mod plan;
 mod quantity;
 pub mod ratio_lanes;
 mod schedule;
@@ -35,7 +36,7 @@ pub use device::{Device, READING_TIMEOUT};
 pub use hold::{HOLD_COUNT, Hold, OwnHold};
 pub use lease::{Lease, LeaseTimes};
 pub use limits::{OwnerLimits, OwnerLimitsError};
-pub use mean::MeanOrigin;
+pub use mean::{MeanOrigin, RatioMean};
 pub use meter::READING_AGE;
 pub use offer::{
     FleetTotals, KNOT_COUNT, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, STATUS_LANES,

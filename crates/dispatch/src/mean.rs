@@ -9,9 +9,11 @@ use crate::offer::FleetTotals;
 use nexbridge_types::{Instant, Power};
 use std::time::Duration;
 
-/// Bounds the ratio's difference from the gathered mean. The other half of the promised 0.05 points covers the age
-/// of the gathered mean, and the shift by hidden distances that both have.
-const MAX_DISAGREEMENT_PERCENT: f64 = 0.025;
+/// Bounds the ratio's difference from the gathered mean. The rest of the promised 0.05 points covers the error of
+/// `GATHERED_AGE`, and the shift by hidden distances that both have.
+const MAX_DISAGREEMENT_PERCENT: f64 = 0.03;
+/// The gathered mean of a lease is one or two periods old.
+const GATHERED_AGE: Duration = Duration::from_millis(750);
 
 /// The share of the batteries' throughput that is lost at a typical round-trip efficiency of 90%.
 const LOSS_FRACTION: f64 = 0.05;
@@ -24,6 +26,14 @@ pub struct MeanOrigin {
     drift_percent: f64,
 }
 
+/// In a small fleet it shows the site's level, so it has no `Debug`.
+#[derive(Clone, Copy)]
+pub struct RatioMean {
+    pub percent: f64,
+    /// From the start of its instance to the newest offer, which has used it.
+    pub age: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct MeanEstimate {
     /// The site's ratio in the newest finished instance.
@@ -31,6 +41,8 @@ pub(crate) struct MeanEstimate {
     /// The change of the mean from the site's start to `updated_at`.
     drift_percent: f64,
     updated_at: Option<Instant>,
+    /// The mean's change per second at `updated_at`.
+    rate_percent: f64,
 }
 
 impl MeanEstimate {
@@ -55,7 +67,8 @@ impl MeanEstimate {
         let report = totals.build_report(target);
         let drain_w = report.expected_power.0 as f64 + LOSS_FRACTION * report.gross_power.0 as f64;
         let c_rate = drain_w / totals.get_in_service_capacity();
-        self.drift_percent -= c_rate * elapsed.as_secs_f64() / SECONDS_PER_POINT_AT_1C;
+        self.rate_percent = -c_rate / SECONDS_PER_POINT_AT_1C;
+        self.drift_percent += self.rate_percent * elapsed.as_secs_f64();
         self.ratio_percent
             .take_if(|(origin, _)| now > origin.expires_at);
     }
@@ -65,9 +78,17 @@ impl MeanEstimate {
         (self.get_ratio_percent(totals)).or(totals.get_mean_charge_percent())
     }
 
+    pub(crate) fn describe_ratio(&self, totals: &FleetTotals) -> Option<RatioMean> {
+        Some(RatioMean {
+            percent: self.get_ratio_percent(totals)?,
+            age: self.updated_at? - self.ratio_percent?.0.started_at,
+        })
+    }
+
     /// Returns the mean from ratio consensus, unless the gathered one in `totals` must stand in.
     pub(crate) fn get_ratio_percent(&self, totals: &FleetTotals) -> Option<f64> {
-        let gathered_percent = totals.get_mean_charge_percent()?;
+        let gathered_percent =
+            totals.get_mean_charge_percent()? + self.rate_percent * GATHERED_AGE.as_secs_f64();
         let (origin, ratio_percent) = self.ratio_percent?;
         let percent = ratio_percent + self.drift_percent - origin.drift_percent;
         ((percent - gathered_percent).abs() <= MAX_DISAGREEMENT_PERCENT).then_some(percent)
@@ -109,8 +130,8 @@ mod tests {
         extrapolate(&mut mean, 45);
         assert_eq!(mean.get_ratio_percent(&build_totals(49.75)), None);
         mean.handle_ratio(origin, 50.0);
-        assert_eq!(mean.get_ratio_percent(&build_totals(49.77)), Some(49.75));
-        assert_eq!(mean.get_ratio_percent(&build_totals(49.78)), None);
+        assert_eq!(mean.get_ratio_percent(&build_totals(49.80)), Some(49.75));
+        assert_eq!(mean.get_ratio_percent(&build_totals(49.81)), None);
     }
 
     #[test]
@@ -120,8 +141,8 @@ mod tests {
         mean.handle_ratio(later, 50.0);
         mean.handle_ratio(earlier, 60.0);
         extrapolate(&mut mean, 24);
-        assert!(mean.get_ratio_percent(&build_totals(49.58)).is_some());
+        assert!(mean.get_ratio_percent(&build_totals(49.60)).is_some());
         extrapolate(&mut mean, 25);
-        assert_eq!(mean.get_ratio_percent(&build_totals(49.56)), None);
+        assert_eq!(mean.get_ratio_percent(&build_totals(49.58)), None);
     }
 }

@@ -174,7 +174,7 @@ impl LaneUnit {
         (lane, (capacity_wh as i64 - self.decode(lane)) as i32)
     }
 
-    fn decode_curve(self, lanes: &[i32; LANE_COUNT]) -> Curve {
+    pub(crate) fn decode_curve(self, lanes: &[i32; LANE_COUNT]) -> Curve {
         std::array::from_fn(|knot| self.decode(lanes[knot]) as f64)
     }
 

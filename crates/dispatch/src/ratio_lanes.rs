@@ -5,11 +5,12 @@
 //! `journal/ratio-consensus.md`.
 
 use crate::offer::*;
+use crate::plan::BlockPosition;
 use nexbridge_types::{FleetParameters, Power};
 use std::array::from_fn;
 
 /// The mask of stored energy, in capacities. It hides a level from 34,560 instances a day.
-const ENERGY_MASK_CAPACITIES: f64 = 45.0;
+const ENERGY_MASK_CAPACITIES: f64 = 52.0;
 /// The same for a knot, in W per Wh.
 const POWER_MASK_C_RATE: f64 = 135.0;
 /// The share of the tolerance of the fleet's power that the error of a leased curve may use.
@@ -48,6 +49,13 @@ impl RatioLane {
 /// The summed curve over the summed capacity in service, in W per Wh.
 #[derive(Clone, Copy)]
 pub struct CurveRatios(Curve);
+
+impl CurveRatios {
+    /// Returns those of the offers at `position`, if `self` and `target` are those of the plans around it.
+    pub fn interpolate(&self, target: &Self, position: BlockPosition) -> Self {
+        Self(position.interpolate_curve(&self.0, &target.0))
+    }
+}
 
 /// Returns the enrolled mean capacity in lane units.
 fn compute_mean_capacity(parameters: &FleetParameters) -> f64 {

@@ -37,8 +37,8 @@ pub(crate) struct CurveTracker {
     limiter: SlewLimiter,
     /// False until the first offer since a restart or a battery outage.
     has_started: bool,
-    /// Whether the curve has advanced since it was last at zero.
-    has_advanced: bool,
+    /// The curve toward which it has last advanced, if it has since it was last at zero.
+    goal_curve: Option<Curve>,
     /// Since when the curve has lagged while the site was within the band.
     lagging_since: Option<Instant>,
     /// The rate of the forced ramp in W/s, or zero.
@@ -55,6 +55,10 @@ impl CurveTracker {
 
     pub(crate) fn has_started(&self) -> bool {
         self.has_started
+    }
+
+    pub(crate) fn get_goal_curve(&self) -> Option<Curve> {
+        self.goal_curve
     }
 
     /// Sets `curve` to the part of `desired` that has the sign of the command, and ends any forced ramp.
@@ -75,6 +79,7 @@ impl CurveTracker {
     ) {
         let (input, period_s) = (goal.input, goal.period.as_secs_f64());
         let (power, desired_power) = (curve[CENTER_KNOT], goal.curve[CENTER_KNOT]);
+        let is_first_step = self.goal_curve.replace(goal.curve).is_none();
         if let Some(time) = goal.drain_started_at {
             let compute_share = |ramp_time: Duration| {
                 period_s / (time + ramp_time - now).as_secs_f64().max(period_s)
@@ -93,7 +98,7 @@ impl CurveTracker {
                 budget,
             );
         }
-        if !std::mem::replace(&mut self.has_advanced, true) {
+        if is_first_step {
             self.forced_rate = ((desired_power - power).abs() / budget.get_start_ramp_time_s())
                 .min(budget.compute_max_forced_change() / period_s);
         }
@@ -218,7 +223,7 @@ mod tests {
         };
         let mut tracker = CurveTracker {
             has_started: true,
-            has_advanced: true,
+            goal_curve: Some(goal.curve),
             ..CurveTracker::default()
         };
         let changes = targets.iter().map(|target| {

@@ -12,7 +12,7 @@ mod fleet_clock;
 mod flood;
 mod link;
 mod node;
-pub mod ratio;
+mod ratio;
 mod rounds;
 pub mod wire;
 

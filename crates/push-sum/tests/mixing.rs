@@ -117,6 +117,26 @@ fn survivors_take_back_their_transfers_to_crashed_nodes() {
 }
 
 #[test]
+fn neighbors_of_a_failed_node_decide_on_its_count_whatever_their_own() {
+    let mut rng = ChaCha8Rng::seed_from_u64(4);
+    for (peer_count, is_returned) in [(13, true), (14, false)] {
+        for own_count in [peer_count - 1, peer_count + 1] {
+            let mut mixer = Mixer::new([0, 1_000], 1, SETTINGS);
+            for exchange in 0..own_count {
+                mixer.run_exchange(&mut rng);
+                let message = MixMessage::RunningSum {
+                    exchange_count: (exchange + 2).min(peer_count),
+                    lanes: [5, 5],
+                };
+                mixer.handle_message(0, message);
+            }
+            mixer.handle_link_failure(0);
+            assert_eq!(mixer.get_mass() == [0, 1_000], is_returned);
+        }
+    }
+}
+
+#[test]
 fn old_repeated_and_oversized_sums_change_nothing() {
     let mut mixer = Mixer::new([0, 0], 1, SETTINGS);
     for (exchange_count, value) in [(2, 7), (1, 5), (2, 9), (3, 1 << 31), (4, i128::MIN)] {

@@ -24,8 +24,8 @@ pub enum Finish {
     #[default]
     Gather,
     /// Lease the initiator's estimate from ratio consensus while its error is small, and the gathered curve
-    /// otherwise. It is not the default, because it sends over twice as much and is no faster. Use it if dispatch
-    /// is to run on ratio consensus. See `journal/gather-or-diffuse.md`.
+    /// otherwise. It is not the default, because it sends three times as much and is no faster. Use it if dispatch
+    /// is to run on ratio consensus. See `journal/ratio-under-churn.md`.
     Diffuse,
 }
 

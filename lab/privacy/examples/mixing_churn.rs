@@ -1,7 +1,7 @@
 //! Prints the share of the time in which a site has an accurate ratio under churn, for several designs.
 //!
 //! The model has the product's mixing engine, 4,000 sites at constant levels of 40 to 60%, and 2% loss. One site
-//! crashes every 5 s for 5 s, and a tenth of them every 42 s for 28 s. Its argument is the first of four seeds.
+//! crashes every 5 s for 5 s, and a tenth of them every 42 s for 28 s. Its argument is the first of three seeds.
 
 use nexbridge_fleet::topology::mesh::{MeshKind, generate_mesh};
 use nexbridge_push_sum::mixing::{DecayingMasks, MixSettings, Mixer};
@@ -11,36 +11,43 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 const SITE_COUNT: usize = 4_000;
-const SEED_COUNT: u64 = 4;
+const SEED_COUNT: u64 = 3;
 const LOSS: f64 = 0.02;
 /// Times are in epochs of 500 ms.
 const WARMUP: usize = 80;
-const DURATION: usize = 420;
+const DURATION: usize = 336;
 const CRASH_PERIOD: usize = 10;
 const MASS_FAULT_PERIOD: usize = 84;
 const MASS_FAULT_DURATION: usize = 56;
 /// From a change of the site count to the start of a fast instance.
 const FAST_START_DELAY: usize = 3;
 const FAST_EXCHANGES_PER_EPOCH: usize = 5;
+const FAST_EXCHANGE_COUNT: u8 = 28;
+/// The roots of the epochs' tree.
+const ENTRY_SITE_COUNT: usize = 16;
 const UNITS_PER_MWH: f64 = 1e9;
 const MEAN_CAPACITY_MWH: f64 = 2.25;
-const ERROR_LIMITS_POINTS: [f64; 3] = [0.0055, 0.025, 0.05];
+const ERROR_LIMITS_POINTS: [f64; 3] = [0.0055, 0.03, 0.05];
 
 #[derive(Clone, Copy, Debug)]
 struct Design {
     spacing: usize,
     exchange_count: u8,
     mask_capacities: f64,
-    decay_per_256: u8,
-    silence_limit: u8,
     reset_limit: u8,
+    /// Whether a site learns of a dead peer from the next epoch, instead of after four silent exchanges.
+    uses_link_state: bool,
+    /// Whether a site takes its parent's message before it runs the same exchange.
+    follows_tree: bool,
+    /// Whether a site with two links passes arrivals on, instead of splitting its mass evenly.
+    passes_mass_on: bool,
     has_fast_instances: bool,
 }
 
 struct Instance {
     started_at: usize,
     exchanges_per_epoch: usize,
-    exchange_count: u8,
+    remaining_count: u8,
     /// `None` for a site that was down at any time since the start.
     mixers: Vec<Option<Mixer<2>>>,
 }
@@ -49,13 +56,48 @@ struct Fleet {
     design: Design,
     /// Per site, each peer with the index of this link at that peer.
     links: Vec<Vec<(usize, usize)>>,
+    /// The sites in the order in which an epoch reaches them, each with the index of the link to its parent.
+    tree: Vec<(usize, Option<usize>)>,
     /// Stored energy and capacity.
     inputs: Vec<[i128; 2]>,
+    down_since: Vec<usize>,
     down_until: Vec<usize>,
     /// Per site, the start of its newest finished instance, and the ratio in points.
     ratios: Vec<Option<(usize, f64)>>,
     instances: Vec<Instance>,
     rng: ChaCha8Rng,
+}
+
+fn build_tree(links: &[Vec<(usize, usize)>]) -> Vec<(usize, Option<usize>)> {
+    let mut tree = Vec::from_iter((0..ENTRY_SITE_COUNT).map(|index| (index, None)));
+    let mut is_reached = Vec::from_iter((0..SITE_COUNT).map(|index| index < ENTRY_SITE_COUNT));
+    for position in 0..SITE_COUNT {
+        for &(peer, index_at_peer) in &links[tree[position].0] {
+            if !std::mem::replace(&mut is_reached[peer], true) {
+                tree.push((peer, Some(index_at_peer)));
+            }
+        }
+    }
+    tree
+}
+
+impl Instance {
+    /// Delivers the newest message on the link `link_index` of `recipient`, unless it is lost.
+    fn deliver_message(
+        &mut self,
+        links: &[Vec<(usize, usize)>],
+        (recipient, link_index): (usize, usize),
+        rng: &mut impl Rng,
+    ) {
+        let (sender, index_at_sender) = links[recipient][link_index];
+        let message =
+            (self.mixers[sender].as_ref()).map(|mixer| mixer.get_message(index_at_sender));
+        if let Some((message, mixer)) = message.zip(self.mixers[recipient].as_mut())
+            && !rng.random_bool(LOSS)
+        {
+            mixer.handle_message(link_index, message);
+        }
+    }
 }
 
 impl Fleet {
@@ -75,6 +117,8 @@ impl Fleet {
         }));
         Self {
             design,
+            tree: build_tree(&links),
+            down_since: vec![0; SITE_COUNT],
             links,
             inputs,
             down_until: vec![0; SITE_COUNT],
@@ -84,7 +128,8 @@ impl Fleet {
         }
     }
 
-    fn crash_site(&mut self, index: usize, until: usize) {
+    fn crash_site(&mut self, index: usize, now: usize, until: usize) {
+        self.down_since[index] = now;
         self.down_until[index] = self.down_until[index].max(until);
         self.ratios[index] = None;
         (self.instances.iter_mut()).for_each(|instance| instance.mixers[index] = None);
@@ -100,13 +145,16 @@ impl Fleet {
                 masks: DecayingMasks {
                     node_deviation: deviation,
                     link_deviation: deviation,
-                    decay_per_256: design.decay_per_256,
+                    decay_per_256: 102,
                 },
                 max_running_sum: [1 << 60; 2],
-                silence_limit: design.silence_limit,
+                silence_limit: 4,
                 reset_limit: design.reset_limit,
             };
             let mut mixer = Mixer::new(self.inputs[index], self.links[index].len(), settings);
+            if design.passes_mass_on {
+                mixer.set_node_count(SITE_COUNT as u32);
+            }
             for (link_index, (peer, _)) in self.links[index].iter().enumerate() {
                 if self.down_until[*peer] > now {
                     mixer.reset_link(link_index);
@@ -119,15 +167,20 @@ impl Fleet {
         self.instances.push(Instance {
             started_at: now,
             exchanges_per_epoch,
-            exchange_count: 0,
+            remaining_count: if exchanges_per_epoch > 1 {
+                FAST_EXCHANGE_COUNT
+            } else {
+                design.exchange_count
+            },
             mixers: mixers.collect(),
         });
     }
 
     fn finish_instances(&mut self) {
-        let is_finished =
-            |instance: &mut Instance| instance.exchange_count >= self.design.exchange_count;
-        for instance in self.instances.extract_if(.., is_finished) {
+        for instance in self
+            .instances
+            .extract_if(.., |instance| instance.remaining_count == 0)
+        {
             for (ratio, mixer) in self.ratios.iter_mut().zip(&instance.mixers) {
                 if let Some([stored, capacity]) = mixer.as_ref().map(Mixer::get_mass)
                     && ratio.is_none_or(|(started_at, _)| started_at < instance.started_at)
@@ -138,22 +191,38 @@ impl Fleet {
         }
     }
 
-    fn run_exchanges(&mut self) {
+    fn run_exchanges(&mut self, now: usize) {
+        let is_down =
+            |index: usize| (self.down_since[index] + 1..self.down_until[index]).contains(&now);
         for instance in &mut self.instances {
-            let remaining_count = self.design.exchange_count - instance.exchange_count;
-            for _ in 0..instance.exchanges_per_epoch.min(remaining_count.into()) {
-                instance.exchange_count += 1;
-                for mixer in instance.mixers.iter_mut().flatten() {
+            let follows_tree = self.design.follows_tree && instance.exchanges_per_epoch == 1;
+            for _ in 0..instance
+                .exchanges_per_epoch
+                .min(instance.remaining_count.into())
+            {
+                instance.remaining_count -= 1;
+                for &(site, parent_link) in &self.tree {
+                    if let Some(link_index) = parent_link.filter(|_| follows_tree) {
+                        instance.deliver_message(&self.links, (site, link_index), &mut self.rng);
+                    }
+                    let Some(mixer) = &mut instance.mixers[site] else {
+                        continue;
+                    };
+                    for (link_index, (peer, _)) in self.links[site].iter().enumerate() {
+                        if self.design.uses_link_state && is_down(*peer) {
+                            mixer.handle_link_failure(link_index);
+                        }
+                    }
                     mixer.run_exchange(&mut self.rng);
                 }
-                for (sender, links) in self.links.iter().enumerate() {
-                    for (link_index, &(peer, index_at_peer)) in links.iter().enumerate() {
-                        let mixer = instance.mixers[sender].as_ref();
-                        if let Some(message) = mixer.map(|mixer| mixer.get_message(link_index))
-                            && let Some(mixer) = &mut instance.mixers[peer]
-                            && !self.rng.random_bool(LOSS)
-                        {
-                            mixer.handle_message(index_at_peer, message);
+                for &(site, parent_link) in &self.tree {
+                    for link_index in 0..self.links[site].len() {
+                        if !follows_tree || parent_link != Some(link_index) {
+                            instance.deliver_message(
+                                &self.links,
+                                (site, link_index),
+                                &mut self.rng,
+                            );
                         }
                     }
                 }
@@ -195,11 +264,15 @@ fn simulate_design(design: Design, seed: u64) -> [f64; 3] {
             mass_fault_at = now + fault_rng.random_range(0..16);
         }
         if now == crash_at {
-            fleet.crash_site(fault_rng.random_range(0..SITE_COUNT), now + CRASH_PERIOD);
+            fleet.crash_site(
+                fault_rng.random_range(0..SITE_COUNT),
+                now,
+                now + CRASH_PERIOD,
+            );
         }
         if now == mass_fault_at && now >= WARMUP {
             for index in (0..SITE_COUNT).filter(|_| fault_rng.random_bool(0.1)) {
-                fleet.crash_site(index, now + MASS_FAULT_DURATION);
+                fleet.crash_site(index, now, now + MASS_FAULT_DURATION);
             }
             fast_starts = vec![now, now + MASS_FAULT_DURATION];
         }
@@ -210,7 +283,7 @@ fn simulate_design(design: Design, seed: u64) -> [f64; 3] {
         } else if now.is_multiple_of(design.spacing) {
             fleet.start_instance(now, 1);
         }
-        fleet.run_exchanges();
+        fleet.run_exchanges(now);
         if now >= WARMUP {
             for (total, share) in shares.iter_mut().zip(fleet.measure_shares(now)) {
                 *total += share / DURATION as f64;
@@ -222,12 +295,13 @@ fn simulate_design(design: Design, seed: u64) -> [f64; 3] {
 
 fn list_designs() -> Vec<(&'static str, Design)> {
     let product = Design {
-        spacing: 8,
-        exchange_count: 22,
-        mask_capacities: 45.0,
-        decay_per_256: 102,
-        silence_limit: 4,
-        reset_limit: 6,
+        spacing: 6,
+        exchange_count: 24,
+        mask_capacities: 52.0,
+        reset_limit: 10,
+        uses_link_state: true,
+        follows_tree: true,
+        passes_mass_on: true,
         has_fast_instances: true,
     };
     let modify = |change: fn(&mut Design)| {
@@ -240,8 +314,10 @@ fn list_designs() -> Vec<(&'static str, Design)> {
         exchange_count: 40,
         mask_capacities: 20.0,
         reset_limit: 14,
+        uses_link_state: false,
+        follows_tree: false,
+        passes_mass_on: false,
         has_fast_instances: false,
-        ..product
     };
     vec![
         ("One instance at a time, up to 40 s old", sequential),
@@ -252,38 +328,29 @@ fn list_designs() -> Vec<(&'static str, Design)> {
         ),
         ("No return of mass", modify(|design| design.reset_limit = 0)),
         (
-            "Return until exchange 4",
-            modify(|design| design.reset_limit = 4),
-        ),
-        (
-            "Return until exchange 8",
-            modify(|design| design.reset_limit = 8),
-        ),
-        (
             "Return at any time",
             modify(|design| design.reset_limit = u8::MAX),
         ),
         (
-            "Return after 3 silent exchanges",
-            modify(|design| design.silence_limit = 3),
+            "Return only after silence",
+            modify(|design| design.uses_link_state = false),
         ),
         (
-            "Return after 2 silent exchanges",
-            modify(|design| design.silence_limit = 2),
+            "Simultaneous exchanges",
+            modify(|design| design.follows_tree = false),
         ),
-        ("Decay 0.3", modify(|design| design.decay_per_256 = 77)),
+        (
+            "Even split on two links",
+            modify(|design| design.passes_mass_on = false),
+        ),
         (
             "20 exchanges every 10 epochs",
-            modify(|design| (design.exchange_count, design.spacing) = (20, 10)),
-        ),
-        (
-            "24 exchanges every 6 epochs",
             modify(|design| {
                 (
                     design.exchange_count,
                     design.spacing,
                     design.mask_capacities,
-                ) = (24, 6, 52.0)
+                ) = (20, 10, 40.0)
             }),
         ),
     ]

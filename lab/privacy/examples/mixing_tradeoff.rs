@@ -1,5 +1,7 @@
 //! Prints how the masks' size and decay trade the mean's convergence against a neighbor's error.
 //!
+//! With the argument `returns`, it prints that error when a neighbor takes back the mass of failed links instead.
+//!
 //! Mixing is linear, so everything that a site receives on all of its links is a linear function of
 //! the other sites' levels and masks. Its best estimate is the projection on those observations.
 
@@ -12,8 +14,10 @@ use rand_chacha::ChaCha8Rng;
 
 const SITE_COUNT: usize = 200;
 const OBSERVER_INDEX: usize = 0;
-const EXCHANGE_COUNT: usize = 40;
-const INSTANCES_PER_DAY: f64 = 2_880.0;
+const EXCHANGE_COUNT: usize = 28;
+const INSTANCES_PER_DAY: f64 = 28_800.0;
+const PRODUCT_MASK_POINTS: f64 = 5_200.0;
+const PRODUCT_DECAY: f64 = 0.4;
 const MASK_SAMPLE_COUNT: usize = 2_000;
 /// The deviation of levels that are uniform from 20 to 80%.
 const PRIOR_POINTS: f64 = 17.3;
@@ -22,10 +26,43 @@ const UNITS_PER_POINT: f64 = 1e20;
 
 struct Mesh {
     neighbors: Vec<Vec<usize>>,
+    /// In every instance, these links are reset before the exchange `failure_exchange`.
+    failed_links: Vec<[usize; 2]>,
+    failure_exchange: usize,
     rng: ChaCha8Rng,
 }
 
 impl Mesh {
+    fn find_link_index(&self, site: usize, peer: usize) -> usize {
+        let index = self.neighbors[site].iter().position(|id| *id == peer);
+        index.expect("links are undirected")
+    }
+
+    /// Fails links of one neighbor of the observer, up to all but the observer's and one other.
+    fn print_errors_after_returns(&mut self) {
+        let target = self.neighbors[OBSERVER_INDEX][0];
+        let peers = self.neighbors[target]
+            .iter()
+            .filter(|peer| **peer != OBSERVER_INDEX);
+        let links = Vec::from_iter(peers.map(|peer| [target, *peer]));
+        println!(
+            "| Failed of the {} links | Reset before exchange | Worst error ratio after a day |",
+            links.len() + 1
+        );
+        let most_count = links.len() - 1;
+        for (failed_count, exchange) in [
+            (0, 0),
+            (1, 10),
+            (most_count, 0),
+            (most_count, 3),
+            (most_count, 10),
+        ] {
+            (self.failed_links, self.failure_exchange) = (links[..failed_count].to_vec(), exchange);
+            let ratio = self.compute_error_ratio(PRODUCT_MASK_POINTS, PRODUCT_DECAY);
+            println!("| {failed_count} | {exchange} | {ratio:.3} |");
+        }
+    }
+
     /// Mixes `levels` with equal weights, and calls `observe` after each exchange. The observer adds no
     /// masks, because it could subtract them.
     fn run_instance(
@@ -53,18 +90,24 @@ impl Mesh {
                 reset_limit: 0,
             };
             let input = [level * UNITS_PER_POINT, UNITS_PER_POINT].map(|lane| lane as i128);
-            Mixer::new(input, self.neighbors[index].len(), settings)
+            let mut mixer = Mixer::new(input, self.neighbors[index].len(), settings);
+            mixer.set_node_count(SITE_COUNT as u32);
+            mixer
         };
         let mut mixers = Vec::from_iter(levels.iter().enumerate().map(build_mixer));
-        for _ in 0..EXCHANGE_COUNT {
+        for exchange in 0..EXCHANGE_COUNT {
+            let failed_links =
+                (self.failed_links.iter()).filter(|_| exchange == self.failure_exchange);
+            for (site, peer) in failed_links.flat_map(|&[a, b]| [(a, b), (b, a)]) {
+                mixers[site].reset_link(self.find_link_index(site, peer));
+            }
             for mixer in &mut mixers {
                 mixer.run_exchange(&mut self.rng);
             }
             for (sender, peers) in self.neighbors.iter().enumerate() {
                 for (link_index, &peer) in peers.iter().enumerate() {
                     let message = mixers[sender].get_message(link_index);
-                    let peer_link = self.neighbors[peer].iter().position(|id| *id == sender);
-                    mixers[peer].handle_message(peer_link.expect("links are undirected"), message);
+                    mixers[peer].handle_message(self.find_link_index(peer, sender), message);
                 }
             }
             observe(&mixers);
@@ -131,11 +174,22 @@ fn main() {
         neighbors[b.0 as usize].push(a.0 as usize);
     }
     let rng = ChaCha8Rng::seed_from_u64(1);
-    let mut mesh = Mesh { neighbors, rng };
+    let mut mesh = Mesh {
+        neighbors,
+        failed_links: Vec::new(),
+        failure_exchange: 0,
+        rng,
+    };
+    if std::env::args()
+        .nth(1)
+        .is_some_and(|argument| argument == "returns")
+    {
+        return mesh.print_errors_after_returns();
+    }
     println!(
         "| Mask (points) | Decay | Exchanges to {TOLERANCE_POINTS} points | Worst error ratio after a day |"
     );
-    for mask_points in [20.0, 200.0, 2_000.0, 20_000.0] {
+    for mask_points in [52.0, 520.0, PRODUCT_MASK_POINTS, 52_000.0] {
         for decay in [0.2, 0.4, 0.6, 0.8] {
             let count = mesh.count_exchanges(mask_points, decay);
             let count = count.map_or(format!("over {EXCHANGE_COUNT}"), |count| count.to_string());

@@ -59,7 +59,7 @@ struct HostileNeighbor {
     sequence: u32,
     claimed_start: Option<Instant>,
     /// Per instance, the target's newest exchange, until it has been answered.
-    unanswered_exchanges: BTreeMap<u32, u8>,
+    unanswered_exchanges: BTreeMap<u16, u8>,
     has_withdrawal: bool,
     gathered_percent: Option<f64>,
     /// The ratio of the running sum with the most exchanges, and their number.

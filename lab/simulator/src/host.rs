@@ -123,6 +123,16 @@ impl Host {
         Some(self.process.as_ref()?.event_loop.node.get_counters())
     }
 
+    /// Returns `None` unless a site's process is running, and else its mean from ratio consensus if it uses one.
+    pub fn inspect_ratio_mean(
+        &mut self,
+        now: Instant,
+    ) -> Option<Option<nexbridge_dispatch::RatioMean>> {
+        let process = self.process.as_mut().filter(|_| !self.is_paused)?;
+        let controller = process.event_loop.node.get_controller_mut()?;
+        Some(controller.get_ratio_mean(process.clock.read(now)))
+    }
+
     pub fn holds_setpoint(&self, now: Instant, setpoint: &Signed<Setpoint>) -> bool {
         (self.process.as_ref().filter(|_| !self.is_paused))
             .and_then(|process| {

@@ -27,5 +27,5 @@ mod world;
 
 pub use capture::{Capture, CaptureKind};
 pub use ledger::{Ledger, LedgerService};
-pub use simulation::{Outcome, Simulation, SimulationOptions, configure_threads};
+pub use simulation::{MeanUse, Outcome, Simulation, SimulationOptions, configure_threads};
 pub use traffic::Traffic;

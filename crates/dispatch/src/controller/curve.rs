@@ -6,6 +6,7 @@ use crate::cover::{SlowInverter, compute_reach_time};
 use crate::knots::{build_curve, compute_absorbable_power};
 use crate::limits::get_rating;
 use crate::offer::*;
+use crate::plan::CurveMotion;
 use crate::slew::SlewBudget;
 use crate::timing::LeaseTiming;
 use crate::tracker::Goal;
@@ -20,6 +21,18 @@ const INNER_SUSTAIN_TIME_S: f64 = 40.0;
 const SENSOR_TEST_SHARE: f64 = 0.05;
 
 impl Controller {
+    /// Describes the curve of the newest offer.
+    pub fn get_curve_motion(&self) -> CurveMotion {
+        let Some(goal) = self.tracker.get_goal_curve() else {
+            return CurveMotion::Restarted;
+        };
+        // The curve of a slow inverter follows its power, and so each command.
+        if self.drain_started_at.is_some() || SlowInverter::detect(&self.device).is_some() {
+            return CurveMotion::Urgent;
+        }
+        CurveMotion::Tracking(goal)
+    }
+
     pub(super) fn build_balance_input(
         &self,
         now: Instant,

@@ -13,7 +13,7 @@ use crate::device::Device;
 use crate::disclosure::{MIN_PROTECTED_SITE_COUNT, compute_hidden_distance};
 use crate::lease::Lease;
 use crate::limits::{OwnerLimits, OwnerLimitsError};
-use crate::mean::{MeanEstimate, MeanOrigin};
+use crate::mean::{MeanEstimate, MeanOrigin, RatioMean};
 use crate::offer::*;
 use crate::schedule::Schedule;
 use crate::slew::SlewBudget;
@@ -217,6 +217,12 @@ impl Controller {
     /// Takes the site's ratio at the end of an instance.
     pub fn handle_ratio_mean(&mut self, origin: MeanOrigin, ratio_percent: f64) {
         self.mean.handle_ratio(origin, ratio_percent);
+    }
+
+    /// Returns the mean from ratio consensus, if the site balances toward it.
+    pub fn get_ratio_mean(&self, now: Instant) -> Option<RatioMean> {
+        self.mean
+            .describe_ratio(&self.get_counted_lease(now)?.totals)
     }
 
     /// Returns the mean toward which the site balances, if it is of enough sites to hide this one's level.

@@ -107,6 +107,14 @@ impl Node {
             self.handle_frame(now, link_index, frame, is_request)?;
         }
         self.measure_flood(now, link_index, sent_at, has_setpoint_frame);
+        if self
+            .rounds
+            .ratio
+            .poll_timeout()
+            .is_some_and(|time| now >= time)
+        {
+            self.run_rounds(now, |rounds, context| rounds.ratio.handle_timeout(context));
+        }
         Ok(())
     }
 

@@ -2,29 +2,32 @@
 
 use crate::context::Context;
 use crate::wire::announcement::EpochId;
-use crate::wire::mix::{MAX_RUNNING_SUM, MixFrame};
+use crate::wire::mix::MixFrame;
 use nexbridge_dispatch::ratio_lanes::RatioLane;
 use nexbridge_dispatch::{Controller, LeaseTiming, MeanOrigin, Offer};
 use nexbridge_push_sum::mixing::{DecayingMasks, Lanes, MixSettings, Mixer};
 use nexbridge_types::{Energy, FleetParameters, Instant};
 use std::time::Duration;
 
-/// The standard deviation of a mean-sized site's first masks, in the units of the wire.
-pub const MASK_DEVIATION: f64 = (1_u64 << 32) as f64;
+/// They leave an error of 0.001 points on the reference mesh without a tenth of its sites.
+pub const PER_EPOCH_EXCHANGE_COUNT: u8 = 24;
+/// They leave a tenth of the least tolerance in a curve, and end within a block of epochs.
+const TIMED_EXCHANGE_COUNT: u8 = 28;
 /// A larger site masks in proportion to its capacity, as far as a running sum has room.
 const MAX_MASK_FACTOR: f64 = 8.0;
 /// Masks decay by 0.4, slightly faster than the reference mesh mixes.
 const MASK_DECAY_PER_256: u8 = 102;
 /// At 2% loss, one link in 6 million loses this many messages in a row.
 const SILENCE_LIMIT: u8 = 4;
-/// A peer that falls silent later has taken less error with it than the return of its links' mass would leave.
-const RESET_LIMIT: u8 = 6;
+/// A peer that fails after this many exchanges takes less error with it than the return of its links' mass would leave.
+const RESET_LIMIT: u8 = 10;
 /// An epoch's latency spans about 16 hops, so an exchange of a timed instance lasts three.
 const TIMED_EXCHANGES_PER_LATENCY: u32 = 5;
 
 #[derive(Clone, Copy)]
 pub enum Pace {
-    /// One exchange per epoch, whose frames ride on the epoch's datagrams.
+    /// One exchange per epoch, whose frames ride on the epoch's datagrams. It follows the datagram that has brought the
+    /// epoch, so mass descends the whole tree in one exchange.
     PerEpoch,
     Timed {
         first_at: Instant,
@@ -53,26 +56,27 @@ pub struct InstanceStart {
     /// `None` at a gateway.
     pub mean_origin: Option<MeanOrigin>,
     pub pace: Pace,
-    pub exchange_count: u8,
     pub includes_gateways: bool,
 }
 
 pub struct Instance<const N: usize> {
     pub start: InstanceStart,
-    id: u32,
+    id: u16,
     mixer: Mixer<N>,
     /// Bit `i` is set if link `i` takes part.
     links: u64,
     /// Bit `i` is set if link `i` has a frame to send.
     unsent_links: u64,
+    /// When the newest epoch has made an exchange due, until it has run.
+    epoch_exchange_at: Option<Instant>,
     is_finished: bool,
 }
 
 /// Nodes mix only with those that agree on the epoch and on the manifest, which sets the lanes' scales.
-fn derive_instance_id(id: EpochId, parameters: &FleetParameters) -> u32 {
-    let words = [id.rank.0.into(), id.sequence.into(), parameters.revision].map(u64::to_le_bytes);
-    let [a, b, c, d, ..] = *blake3::hash(words.as_flattened()).as_bytes();
-    u32::from_le_bytes([a, b, c, d])
+fn derive_instance_id(id: EpochId, parameters: &FleetParameters) -> u16 {
+    let words = [id.rank.0.into(), parameters.revision].map(u64::to_le_bytes);
+    let [low, high, ..] = *blake3::hash(words.as_flattened()).as_bytes();
+    u16::from_le_bytes([low, high]).wrapping_add(id.sequence as u16)
 }
 
 impl<const N: usize> Instance<N> {
@@ -87,7 +91,8 @@ impl<const N: usize> Instance<N> {
         let capacity = controller.map_or(Energy::ZERO, Controller::get_capacity);
         let relative_capacity = capacity.0 as f64 * f64::from(parameters.site_count)
             / parameters.total_capacity.0.max(1) as f64;
-        let deviation = (MASK_DEVIATION * relative_capacity.clamp(1.0, MAX_MASK_FACTOR)) as i128;
+        let mask_deviation = MixFrame::<N>::MASK_DEVIATION;
+        let deviation = (mask_deviation * relative_capacity.clamp(1.0, MAX_MASK_FACTOR)) as i128;
         let deviations = lanes.map(|lane| i128::from(lane.is_masked) * deviation);
         let settings = MixSettings {
             masks: DecayingMasks {
@@ -95,12 +100,12 @@ impl<const N: usize> Instance<N> {
                 link_deviation: deviations,
                 decay_per_256: MASK_DECAY_PER_256,
             },
-            max_running_sum: [MAX_RUNNING_SUM.into(); N],
+            max_running_sum: [MixFrame::<N>::MAX_RUNNING_SUM.into(); N],
             silence_limit: SILENCE_LIMIT,
             reset_limit: RESET_LIMIT,
         };
         let input =
-            lanes.map(|lane| i128::from((lane.encode(offer) * MASK_DEVIATION).round() as i64));
+            lanes.map(|lane| i128::from((lane.encode(offer) * mask_deviation).round() as i64));
         let mut mixer = Mixer::new(input, context.peers.len(), settings);
         // On a node's last live link, the gather reveals its input too.
         if context.up_links.iter().filter(|is_up| **is_up).count() <= 1 {
@@ -122,6 +127,7 @@ impl<const N: usize> Instance<N> {
             mixer,
             links,
             unsent_links: 0,
+            epoch_exchange_at: None,
             is_finished: false,
         }
     }
@@ -135,32 +141,38 @@ impl<const N: usize> Instance<N> {
     }
 
     pub fn handle_epoch(&mut self, context: &mut Context) {
-        if matches!(self.start.pace, Pace::PerEpoch) {
-            self.advance(context);
+        if let Pace::PerEpoch = self.start.pace {
+            // One datagram may bring several epochs.
+            self.handle_timeout(context);
+            self.is_finished = self.mixer.get_exchange_count() == PER_EPOCH_EXCHANGE_COUNT;
+            self.epoch_exchange_at = Some(context.now);
         }
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         match self.start.pace {
-            Pace::Timed { first_at, interval } if !self.is_finished => {
+            _ if self.is_finished => None,
+            Pace::PerEpoch => self.epoch_exchange_at,
+            Pace::Timed { first_at, interval } => {
                 Some(first_at + interval * self.mixer.get_exchange_count().into())
             }
-            _ => None,
         }
     }
 
-    /// A node that is late catches up.
+    /// A node that is late catches up. A timed instance ends an interval after its last exchange.
     pub fn handle_timeout(&mut self, context: &mut Context) {
         while self.poll_timeout().is_some_and(|time| context.now >= time) {
-            self.advance(context);
+            self.epoch_exchange_at = None;
+            self.is_finished = self.mixer.get_exchange_count() == TIMED_EXCHANGE_COUNT;
+            if !self.is_finished {
+                self.run_exchange(context);
+            }
         }
     }
 
-    /// Runs the next exchange, or finishes once the messages of the last one have had time to arrive.
-    fn advance(&mut self, context: &mut Context) {
-        if self.mixer.get_exchange_count() == self.start.exchange_count {
-            self.is_finished = true;
-            return;
+    fn run_exchange(&mut self, context: &mut Context) {
+        for (link_index, _) in (context.up_links.iter().enumerate()).filter(|(_, is_up)| !**is_up) {
+            self.mixer.handle_link_failure(link_index);
         }
         self.mixer.run_exchange(context.rng);
         self.unsent_links = self.links;

@@ -8,8 +8,8 @@ use nexbridge_dispatch::ratio_lanes::RatioLane;
 use nexbridge_push_sum::mixing::Lanes;
 use nexbridge_types::Instant;
 
-/// Three regular instances overlap. Fast ones and new terms add to them.
-const MAX_OPEN_COUNT: usize = 5;
+/// Four regular instances overlap. Fast ones and new terms add to them.
+const MAX_OPEN_COUNT: usize = 7;
 
 #[derive(Default)]
 pub struct Instances<const N: usize> {

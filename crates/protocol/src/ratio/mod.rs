@@ -8,15 +8,14 @@ mod instance;
 mod instances;
 mod starts;
 
-pub use instance::MASK_DEVIATION;
-
 use crate::context::Context;
 use crate::wire::announcement::{Basis, EpochId, Statement};
 use crate::wire::frame::Frame;
 use crate::wire::mix::{DiffusionFrame, MeanFrame};
-use curves::CurveEstimates;
-use instance::{InstanceStart, Pace};
+use curves::{CurveEstimates, build_position};
+use instance::{InstanceStart, PER_EPOCH_EXCHANGE_COUNT, Pace};
 use instances::Instances;
+use nexbridge_dispatch::plan::{BLOCK_LENGTH, CurvePlan};
 use nexbridge_dispatch::ratio_lanes::{
     CAPACITY_INDEX, DIFFUSED_LANE_COUNT, MEAN_LANE_COUNT, STORED_ENERGY_INDEX,
     decode_diffused_curve, list_diffused_lanes, list_mean_lanes,
@@ -27,20 +26,15 @@ use nexbridge_types::Instant;
 use nexbridge_types::manifest::Finish;
 use starts::{FastStartTrigger, StartLimiter};
 
-/// The epochs between two instances of the mean.
-const MEAN_SPACING: u32 = 8;
-const MEAN_EXCHANGE_COUNT: u8 = 22;
 /// A site uses a ratio for this many periods from its instance's start, by when the next one has finished.
-const MAX_MEAN_AGE_PERIOD_COUNT: u32 = MEAN_SPACING + MEAN_EXCHANGE_COUNT as u32;
-/// The epochs between two instances of `diffuse`, in which one finishes.
-const DIFFUSION_SPACING: u32 = 6;
-const DIFFUSION_EXCHANGE_COUNT: u8 = 29;
+const MAX_MEAN_AGE_PERIOD_COUNT: u32 = BLOCK_LENGTH + PER_EPOCH_EXCHANGE_COUNT as u32;
 
 #[derive(Default)]
 pub struct RatioConsensus {
     /// The manifest's `finish` selects one of the two.
     mean_instances: Instances<MEAN_LANE_COUNT>,
     diffusion_instances: Instances<DIFFUSED_LANE_COUNT>,
+    plan: CurvePlan,
     curve_estimates: CurveEstimates,
     start_limiter: StartLimiter,
     fast_start_trigger: FastStartTrigger,
@@ -55,16 +49,15 @@ impl RatioConsensus {
         id: EpochId,
         statement: &mut Statement,
     ) {
-        let Basis::Lease(lease) = &mut statement.basis else {
-            return;
-        };
-        match context.parameters.finish {
-            Finish::Gather => {
-                let site_count = lease.result.totals.get_site_count();
+        match (context.parameters.finish, &mut statement.basis) {
+            (Finish::Gather, _) => {
                 statement.starts_fast_instance =
-                    (self.fast_start_trigger).poll_start(context, site_count);
+                    self.fast_start_trigger.poll_start(context, statement);
             }
-            Finish::Diffuse => (self.curve_estimates).replace_curve(id.rank, &mut lease.result),
+            (Finish::Diffuse, Basis::Lease(lease)) => {
+                (self.curve_estimates).replace_curve(id.rank, &mut lease.result);
+            }
+            (Finish::Diffuse, _) => {}
         }
     }
 
@@ -74,7 +67,7 @@ impl RatioConsensus {
             self.mean_instances.handle_epoch(context);
             self.diffusion_instances.handle_epoch(context);
         }
-        self.handle_timeout(context);
+        self.collect_ratios(context);
     }
 
     /// Takes the node's offer for the epoch `id`, and returns the one that it is to make.
@@ -83,14 +76,20 @@ impl RatioConsensus {
         context: &mut Context,
         id: EpochId,
         (statement, started_at): (&Statement, Instant),
-        offer: Offer,
+        mut offer: Offer,
     ) -> Offer {
+        let parameters = context.parameters;
+        let controller = context.command.controller.as_ref();
+        if parameters.finish == Finish::Diffuse
+            && let Some(controller) = controller
+        {
+            let motion = controller.get_curve_motion();
+            (self.plan).apply_plan(build_position(id), motion, statement.get_unit(), &mut offer);
+        }
         if self.is_overtaken(id) {
             return offer;
         }
         self.newest_id = Some(id);
-        let parameters = context.parameters;
-        let controller = context.command.controller.as_ref();
         if log::log_enabled!(log::Level::Trace)
             && let Some(percent) =
                 controller.and_then(|site| site.get_public_mean_percent(context.now))
@@ -99,35 +98,38 @@ impl RatioConsensus {
         }
         let timing = statement.get_timing(parameters);
         let max_age = timing.period * MAX_MEAN_AGE_PERIOD_COUNT;
-        let mut start = InstanceStart {
+        self.fast_start_trigger.handle_statement(statement);
+        let is_diffusing = parameters.finish == Finish::Diffuse;
+        let is_fast = is_diffusing || statement.starts_fast_instance;
+        let is_due = build_position(id).is_block_start() || statement.starts_fast_instance;
+        // A gateway has no use for the mean.
+        if !is_due
+            || !is_diffusing && controller.is_none()
+            || !self.start_limiter.admit_event(context)
+        {
+            return offer;
+        }
+        let start = InstanceStart {
             epoch_id: id,
             mean_origin: controller.map(|site| site.build_mean_origin(started_at, max_age)),
-            pace: Pace::select_fastest(started_at, timing),
-            exchange_count: MEAN_EXCHANGE_COUNT,
-            includes_gateways: false,
+            pace: if is_fast {
+                Pace::select_fastest(started_at, timing)
+            } else {
+                Pace::PerEpoch
+            },
+            includes_gateways: is_diffusing,
         };
-        match parameters.finish {
-            Finish::Gather => {
-                if !statement.starts_fast_instance {
-                    start.pace = Pace::PerEpoch;
-                }
-                let is_due =
-                    statement.starts_fast_instance || id.sequence.is_multiple_of(MEAN_SPACING);
-                if is_due && controller.is_some() && self.start_limiter.admit_start(context) {
-                    let lanes = list_mean_lanes(parameters);
-                    (self.mean_instances).start_instance(context, start, lanes, &offer);
-                }
-            }
-            Finish::Diffuse => {
-                start.exchange_count = DIFFUSION_EXCHANGE_COUNT;
-                start.includes_gateways = true;
-                if id.sequence.is_multiple_of(DIFFUSION_SPACING)
-                    && self.start_limiter.admit_start(context)
-                {
-                    let lanes = list_diffused_lanes(parameters);
-                    (self.diffusion_instances).start_instance(context, start, lanes, &offer);
-                }
-            }
+        if is_diffusing {
+            let input = self.plan.build_instance_input(statement.get_unit(), offer);
+            let lanes = list_diffused_lanes(parameters);
+            (self.diffusion_instances).start_instance(context, start, lanes, &input);
+        } else {
+            (self.mean_instances).start_instance(
+                context,
+                start,
+                list_mean_lanes(parameters),
+                &offer,
+            );
         }
         offer
     }
@@ -143,10 +145,14 @@ impl RatioConsensus {
             .min()
     }
 
-    /// May be called early.
+    /// May be called early. After a datagram that has made an exchange due, it must precede any transmission.
     pub fn handle_timeout(&mut self, context: &mut Context) {
         self.mean_instances.handle_timeout(context);
         self.diffusion_instances.handle_timeout(context);
+        self.collect_ratios(context);
+    }
+
+    fn collect_ratios(&mut self, context: &mut Context) {
         while let Some((start, mass)) = self.mean_instances.poll_finished() {
             report_mean(context, start.mean_origin, mass);
         }

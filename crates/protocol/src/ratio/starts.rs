@@ -1,28 +1,21 @@
 //! When an instance may start, and when one must be fast.
 
 use crate::context::Context;
+use crate::wire::announcement::Statement;
 use nexbridge_types::Instant;
 
-/// The initiator sets the pace, and each instance lets a neighbor average the masks further. So a node starts
-/// at most one per this many periods, apart from a burst of `MAX_BURST_COUNT`. The masks' sizes presume it.
-const MIN_SPACING_PERIOD_COUNT: u32 = 5;
-const MAX_BURST_COUNT: u32 = 16;
-/// A change of the site count by more than this share can move the mean so far that the sites' ratios are stale.
-const MAX_SITE_COUNT_CHANGE: f64 = 0.01;
-/// A count that keeps changing causes one fast instance per this many periods, which one lasts.
-const FAST_SPACING_PERIOD_COUNT: u32 = 5;
-
+/// Limits a rate of events to one per `PERIOD_COUNT` epoch periods, apart from a burst.
 #[derive(Default)]
-pub struct StartLimiter {
-    /// When a full burst of instances is allowed again.
+pub struct RateLimiter<const PERIOD_COUNT: u32, const BURST_COUNT: u32> {
+    /// When a full burst is allowed again.
     burst_restored_at: Instant,
 }
 
-impl StartLimiter {
-    /// Returns whether the node may start an instance, and counts it if so.
-    pub fn admit_start(&mut self, context: &Context) -> bool {
-        let spacing = context.parameters.get_epoch_period() * MIN_SPACING_PERIOD_COUNT;
-        let is_admitted = self.burst_restored_at <= context.now + spacing * MAX_BURST_COUNT;
+impl<const PERIOD_COUNT: u32, const BURST_COUNT: u32> RateLimiter<PERIOD_COUNT, BURST_COUNT> {
+    /// Returns whether an event is allowed, and counts it if so.
+    pub fn admit_event(&mut self, context: &Context) -> bool {
+        let spacing = context.parameters.get_epoch_period() * PERIOD_COUNT;
+        let is_admitted = self.burst_restored_at < context.now + spacing * BURST_COUNT;
         if is_admitted {
             self.burst_restored_at = self.burst_restored_at.max(context.now) + spacing;
         }
@@ -30,24 +23,47 @@ impl StartLimiter {
     }
 }
 
-/// An initiator's decision. A wiretap sees a fast instance, so it depends on the site count and on no charge level.
+/// The initiator sets the pace, and each instance lets a neighbor average the masks further. Their sizes presume this
+/// limit.
+pub type StartLimiter = RateLimiter<5, 16>;
+
+/// A fast instance sends 12 kB per site, so they add at most 0.27 kB/s.
+type FastStartLimiter = RateLimiter<90, 4>;
+
+/// Each site that leaves or joins moves the mean at random by its distance over the site count. At distances of 6
+/// points, one site moves the mean of this many by half of what makes a ratio stale.
+const SENSITIVE_SITE_COUNT: f64 = 400.0;
+
+/// Decides when a change of the fleet's sites may have made the ratios stale. A wiretap sees a fast instance, so that
+/// depends on the site count and on no charge level.
 #[derive(Default)]
 pub struct FastStartTrigger {
     /// As of the newest fast instance.
-    site_count: u32,
-    allowed_at: Instant,
+    site_count: Option<u32>,
+    limiter: FastStartLimiter,
 }
 
 impl FastStartTrigger {
-    /// Returns whether the epoch whose lease counts `site_count` sites starts a fast instance.
-    pub fn poll_start(&mut self, context: &Context, site_count: u32) -> bool {
-        let change = f64::from(site_count.abs_diff(self.site_count));
-        let is_due = change > MAX_SITE_COUNT_CHANGE * f64::from(site_count)
-            && context.now >= self.allowed_at;
-        if is_due {
-            let spacing = context.parameters.get_epoch_period() * FAST_SPACING_PERIOD_COUNT;
-            (self.site_count, self.allowed_at) = (site_count, context.now + spacing);
+    /// Takes every node's newest statement, so that a new initiator continues its predecessor's count.
+    pub fn handle_statement(&mut self, statement: &Statement) {
+        // An idle fleet does not balance.
+        let is_reference = statement.starts_fast_instance || !statement.is_fleet_active;
+        if (is_reference || self.site_count.is_none())
+            && let Some(lease) = statement.get_lease()
+        {
+            self.site_count = Some(lease.result.totals.get_site_count());
         }
-        is_due
+    }
+
+    /// Returns whether the initiator's epoch of `statement` starts a fast instance.
+    pub fn poll_start(&mut self, context: &Context, statement: &Statement) -> bool {
+        let Some((lease, previous_count)) = statement.get_lease().zip(self.site_count) else {
+            return false;
+        };
+        let site_count = lease.result.totals.get_site_count();
+        let change = f64::from(site_count.abs_diff(previous_count));
+        statement.is_fleet_active
+            && change.sqrt() > f64::from(site_count) / SENSITIVE_SITE_COUNT
+            && self.limiter.admit_event(context)
     }
 }

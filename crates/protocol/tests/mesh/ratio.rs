@@ -45,6 +45,8 @@ fn sites_use_their_own_ratio_within_seconds_of_a_start_a_loss_and_a_return() {
         let mut network = start_fleet(9, finish, true);
         network.run_for(20.0);
         assert_eq!(count_ratio_sites(&network), 9, "{finish:?}");
+        network.submit_setpoint(9, network.build_setpoint(1, 0, 600_000));
+        network.run_for(1.0);
         network.hosts[8].is_paused = true;
         network.run_for(8.0);
         assert_eq!(count_ratio_sites(&network), 8, "{finish:?}");

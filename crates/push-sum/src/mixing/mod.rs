@@ -19,7 +19,7 @@ pub type Lanes<const N: usize> = [i128; N];
 
 /// A node retains one part in this many of its mass, which damps oscillations on bipartite meshes.
 const RETAINED_PART_COUNT: i128 = 32;
-/// With fewer links, mass that must not return has only one way to go, and would circulate unmixed.
+/// With fewer links, mass that must not return has only one way to go, and would circulate unmixed in a small ring.
 const MIN_NON_BACKTRACKING_DEGREE: i128 = 3;
 /// With more links, a non-backtracking walk keeps up with the decay of the masks, so nothing can be gained.
 const MAX_EVEN_SPLIT_DEGREE: i128 = 5;
@@ -35,8 +35,9 @@ pub struct MixSettings<const N: usize> {
     /// A link gets no share after this many exchanges without a message from its peer. A lower limit
     /// loses less mass to a dead peer, and drops more live links under loss.
     pub silence_limit: u8,
-    /// A link whose silence began before this exchange is also reset, which returns the large early
-    /// masks. A later reset would return them with too few exchanges left to mix them.
+    /// A link is also reset if it fails or falls silent with fewer exchanges of its peer than this, which returns the
+    /// large early masks. A later reset would return them with too few exchanges left to mix them. All neighbors of a
+    /// dead node must decide alike, so its own count decides.
     pub reset_limit: u8,
 }
 
@@ -103,7 +104,8 @@ impl<const N: usize> Mixer<N> {
         }
     }
 
-    /// Takes the size of the mesh, which lets a node that is linked to much of it mix faster.
+    /// Takes the size of the mesh, with which a node mixes faster if it is linked to much of a small mesh, or has two
+    /// links in a large one.
     pub fn set_node_count(&mut self, node_count: u32) {
         self.node_count = Some(node_count);
     }
@@ -134,11 +136,6 @@ impl<const N: usize> Mixer<N> {
 
     pub fn is_link_reset(&self, link_index: usize) -> bool {
         self.links[link_index].is_reset
-    }
-
-    /// Returns the number of exchanges in the peer's newest accepted message.
-    pub fn get_peer_exchange_count(&self, link_index: usize) -> u8 {
-        self.links[link_index].peer_exchange_count
     }
 
     /// Returns the message for the link's peer. It may be sent any number of times.
@@ -182,6 +179,13 @@ impl<const N: usize> Mixer<N> {
         link.arrived = [0; N];
     }
 
+    /// Takes a link that is known to be down, which is sooner than its silence shows.
+    pub fn handle_link_failure(&mut self, link_index: usize) {
+        if self.links[link_index].peer_exchange_count < self.settings.reset_limit {
+            self.reset_link(link_index);
+        }
+    }
+
     /// Adds a masked share to the running sum of every live link.
     ///
     /// On a single open link the masks would decay until the peer could compute the input. A node with several
@@ -194,9 +198,8 @@ impl<const N: usize> Mixer<N> {
         self.exchange_count = exchange.checked_add(1).expect("at most 255 exchanges");
         let is_silent = |link: &MixLink<N>| exchange - link.heard_at >= settings.silence_limit;
         for link_index in 0..self.links.len() {
-            let link = &self.links[link_index];
-            if is_silent(link) && link.heard_at < settings.reset_limit {
-                self.reset_link(link_index);
+            if is_silent(&self.links[link_index]) {
+                self.handle_link_failure(link_index);
             }
         }
 
@@ -242,12 +245,11 @@ impl<const N: usize> Mixer<N> {
 /// Per exchange, that leaves at least 1 / √(`degree` - 1) of the error on any mesh. An even split leaves at most
 /// the number of nodes that get no share, divided by the number that get one.
 fn is_even_split_faster(degree: i128, node_count: Option<u32>) -> bool {
-    degree < MIN_NON_BACKTRACKING_DEGREE
-        || degree <= MAX_EVEN_SPLIT_DEGREE
-            && node_count.is_some_and(|node_count| {
-                let unlinked_count = (i128::from(node_count) - degree - 1).max(0);
-                unlinked_count.pow(2) * (degree - 1) < (degree + 1).pow(2)
-            })
+    let Some(node_count) = node_count else {
+        return degree < MIN_NON_BACKTRACKING_DEGREE;
+    };
+    let unlinked_count = (i128::from(node_count) - degree - 1).max(0);
+    degree <= MAX_EVEN_SPLIT_DEGREE && unlinked_count.pow(2) * (degree - 1) < (degree + 1).pow(2)
 }
 
 /// Returns one link's share of `mass`, of which `inflow` has just arrived, and `arrived` on this link.

@@ -7,8 +7,7 @@ use super::{PRIOR_PERCENT, Target};
 use nexbridge_dispatch::Offer;
 use nexbridge_dispatch::ratio_lanes::{RatioLane, list_diffused_lanes, list_mean_lanes};
 use nexbridge_protocol::Direction;
-use nexbridge_protocol::ratio::MASK_DEVIATION;
-use nexbridge_protocol::wire::mix::MixFrame;
+use nexbridge_protocol::wire::mix::{DiffusionFrame, MeanFrame, MixFrame};
 use nexbridge_push_sum::mixing::MixMessage;
 use nexbridge_types::FleetParameters;
 use nexbridge_types::manifest::Finish;
@@ -32,15 +31,25 @@ pub struct Mass {
 /// Converts a frame's lanes to a [`Mass`].
 pub struct LaneDecoder {
     lanes: Vec<RatioLane>,
+    mask_deviation: f64,
 }
 
 impl LaneDecoder {
     pub fn new(parameters: &FleetParameters) -> Self {
-        let lanes = match parameters.finish {
-            Finish::Gather => list_mean_lanes(parameters).into(),
-            Finish::Diffuse => list_diffused_lanes(parameters).into(),
+        let (lanes, mask_deviation) = match parameters.finish {
+            Finish::Gather => (
+                list_mean_lanes(parameters).into(),
+                MeanFrame::MASK_DEVIATION,
+            ),
+            Finish::Diffuse => (
+                list_diffused_lanes(parameters).into(),
+                DiffusionFrame::MASK_DEVIATION,
+            ),
         };
-        Self { lanes }
+        Self {
+            lanes,
+            mask_deviation,
+        }
     }
 
     /// Returns the mean of those `offer_lanes` that the instance mixes, or zero if it mixes none.
@@ -50,7 +59,9 @@ impl LaneDecoder {
             unit_offer.lanes[*offer_lane] = 1;
             let units = self.lanes.iter().map(|lane| lane.encode(&unit_offer));
             let mixed = units.zip(values).find(|(unit, _)| *unit != 0.0);
-            mixed.map_or(0.0, |(unit, value)| *value as f64 / MASK_DEVIATION / unit)
+            mixed.map_or(0.0, |(unit, value)| {
+                *value as f64 / self.mask_deviation / unit
+            })
         };
         offer_lanes.iter().map(decode_lane).sum::<f64>() / offer_lanes.len() as f64
     }
@@ -67,7 +78,7 @@ impl LaneDecoder {
 /// The newest running sum of one direction in one instance.
 #[derive(Clone, Copy, Default)]
 struct RunningSum {
-    instance_id: u32,
+    instance_id: u16,
     exchange_count: u8,
     mass: Mass,
 }

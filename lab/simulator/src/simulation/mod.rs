@@ -2,6 +2,9 @@
 
 mod control_room;
 mod evidence;
+mod mean_use;
+
+pub use mean_use::MeanUse;
 
 use crate::audit::Audit;
 use crate::capture::{Capture, Recorder};
