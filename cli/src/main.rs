@@ -9,6 +9,7 @@ mod battery;
 mod demo;
 mod fleet;
 mod history;
+mod limit;
 mod mesh;
 mod prices;
 mod privacy;
@@ -40,6 +41,8 @@ enum Command {
     Setpoint(setpoint::Arguments),
     /// Idle every battery and refuse setpoints, until --release
     Stop(stop::Arguments),
+    /// Cap the power that sites move into each other
+    Limit(limit::Arguments),
     /// Publish or show the prices of settlement
     Prices(prices::Arguments),
     /// Show commanded and delivered power, the shortfall and unreachable sites
@@ -61,6 +64,7 @@ fn main() -> ExitCode {
         Command::Battery(arguments) => battery::run(arguments),
         Command::Setpoint(arguments) => setpoint::run(arguments),
         Command::Stop(arguments) => stop::run(arguments),
+        Command::Limit(arguments) => limit::run(arguments),
         Command::Prices(arguments) => prices::run(arguments),
         Command::Status(arguments) => status::run(arguments),
         Command::Mesh(arguments) => mesh::run(arguments),

@@ -35,7 +35,7 @@ enum Command {
 enum Observer {
     /// A wiretap, and a neighbor that holds one link's key, in fleets of 8 to 16 sites
     Link,
-    /// Any member, on unbalanced sites that join a fleet of 1,000. It uses only --sites and --seed
+    /// Any member, on unbalanced sites that join a fleet of 1,000. It uses only --sites, --cap and --seed
     Member,
     /// A neighbor that sends hostile frames, in both modes. It uses only --seed
     Hostile,
@@ -64,6 +64,9 @@ struct AuditArguments {
     /// Run the fleets with finish = "diffuse"
     #[arg(long)]
     diffuse: bool,
+    /// With --observer member, give the fleets a cap on circulating power
+    #[arg(long)]
+    cap: bool,
     /// Determines the fleets, their faults and their masks
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -77,7 +80,7 @@ struct AuditArguments {
     #[arg(long, value_name = "INDEX/COUNT")]
     shard: Option<ShardIndex>,
     /// Score the shard files of one audit instead of simulating
-    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["observer", "sites", "duration", "settlement_interval", "cycle", "skewed", "diffuse", "seed", "shard"])]
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["observer", "sites", "duration", "settlement_interval", "cycle", "skewed", "diffuse", "cap", "seed", "shard"])]
     merge: Vec<PathBuf>,
 }
 
@@ -101,7 +104,8 @@ fn run_audit(arguments: AuditArguments) -> Result<ExitCode> {
     match arguments.observer {
         Observer::Link => audit_links(&arguments),
         Observer::Member => {
-            let report = OutlierReport::measure(arguments.sites as usize, arguments.seed)?;
+            let report =
+                OutlierReport::measure(arguments.sites as usize, arguments.cap, arguments.seed)?;
             write_report(&report, output_directory)?;
             Ok(print_verdict(&report.list_failures()))
         }

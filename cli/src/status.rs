@@ -1,9 +1,10 @@
 //! `nexbridge status`.
 
+use crate::limit::describe_terms;
 use anyhow::Result;
 use nexbridge_api::quantity::{format_quantity, format_time};
 use nexbridge_api::{
-    BalancingState, OutageCause, OutageList, SettlementProgress, Severity, Status,
+    BalancingState, OutageCause, OutageList, SettlementProgress, Severity, Status, get_variant_name,
 };
 use nexbridge_gateway::view::NEVER_MS;
 use nexbridged::gateway::ConnectionArguments;
@@ -116,6 +117,10 @@ fn format_status(status: &Status) -> Vec<String> {
             "limited by power at {} sites",
             status.unbalanced_site_count.unwrap_or(0)
         )),
+        BalancingState::LimitedByCap => Some(format!(
+            "limited by the cap on circulating power at {} sites",
+            status.unbalanced_site_count.unwrap_or(0)
+        )),
     };
     let rows = [
         ("Commanded", Some(commanded)),
@@ -201,7 +206,11 @@ fn format_status(status: &Status) -> Vec<String> {
         Severity::Critical => ("CRITICAL", Some(alarm.message.clone())),
         Severity::Warning => ("Warning", Some(alarm.message.clone())),
     });
-    (alarms.chain(rows))
+    let limits = status.limits.iter().map(|held| {
+        let (terms, state) = (describe_terms(&held.limit), get_variant_name(held.state));
+        ("Limit", Some(format!("{terms}: {state}")))
+    });
+    (alarms.chain(rows).chain(limits))
         .map(|(name, value)| format!("{name:<15} {}", value.as_deref().unwrap_or("unknown")))
         .collect()
 }

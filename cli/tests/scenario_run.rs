@@ -462,3 +462,26 @@ fn merges_the_parts_of_several_hosts_after_one_restarts() {
         "{outage:?}"
     );
 }
+
+#[test]
+fn cap_on_circulating_power_holds_through_a_crash_and_a_partition() {
+    let mut fixture = Fixture::new(45.0, 300, &["21,kill,0-1,4,", "27,partition,2-5 g2,,"]);
+    for site in &mut fixture.scenario.sites {
+        site.initial_soc_percent = if site.id.0 % 2 == 0 { 30.0 } else { 70.0 };
+    }
+    let path = fixture.get_path("scenario");
+    fixture.scenario.save(&path).unwrap();
+    fs::write(
+        path.join("limits.csv"),
+        "time_s,circulating_mw\n0,1\n28,0.3\n",
+    )
+    .unwrap();
+    fixture.scenario = Scenario::load(&path).unwrap();
+    fixture.run_command(RUN);
+    let traces = fixture.load_traces();
+    let report = check_promises(&fixture.scenario, &traces);
+    let rule = report.find_rule("circulation_cap").unwrap();
+    assert_eq!(rule.verdict, nexbridge_scenario::Verdict::Pass, "{report}");
+    let peak_percent = report.figures.other["Peak circulating power, % of the cap"];
+    assert!(peak_percent > 50.0, "{report}");
+}

@@ -1,4 +1,4 @@
-"""Signs a setpoint, a stop and its release with no project code, in the format of docs/http-api.md."""
+"""Signs a setpoint, a stop, a limit and their releases with no project code, in the format of docs/http-api.md."""
 
 from pathlib import Path
 
@@ -56,6 +56,47 @@ def sign_release(
     }
 
 
+def sign_limit(
+    key: Ed25519PrivateKey, fleet_id: str, nonce: int, power_w: int, ends_at_ms: int
+) -> dict[str, object]:
+    public_key = key.public_key().public_bytes_raw()
+    kind, no_start, has_end = b"\0", b"\0", b"\1"
+    signature = key.sign(
+        b"nexbridge limit v1\0"
+        + bytes.fromhex(fleet_id)
+        + encode_varint(nonce)
+        + (kind + encode_varint(power_w << 1))
+        + (no_start + has_end + encode_varint(ends_at_ms))
+        + public_key
+    )
+    return {
+        "fleet_id": fleet_id,
+        "nonce": nonce,
+        "limit": {"kind": "circulating", "power_w": power_w, "ends_at_ms": ends_at_ms},
+        "operator_key": public_key.hex(),
+        "signature": signature.hex(),
+    }
+
+
+def sign_limit_release(
+    key: Ed25519PrivateKey, fleet_id: str, limit_ids: list[str]
+) -> dict[str, object]:
+    public_key = key.public_key().public_bytes_raw()
+    signature = key.sign(
+        b"nexbridge limit release v1\0"
+        + bytes.fromhex(fleet_id)
+        + encode_varint(len(limit_ids))
+        + b"".join(map(bytes.fromhex, limit_ids))
+        + public_key
+    )
+    return {
+        "fleet_id": fleet_id,
+        "limit_ids": limit_ids,
+        "operator_key": public_key.hex(),
+        "signature": signature.hex(),
+    }
+
+
 def test_independently_signed_commands_are_delivered(tmp_path: Path) -> None:
     key = Ed25519PrivateKey.generate()
     public_key = key.public_key().public_bytes_raw()
@@ -100,3 +141,17 @@ def test_independently_signed_commands_are_delivered(tmp_path: Path) -> None:
         )
         status = fleet.fetch_status()
         assert (status["stop"], status["stops"]) == (None, [])
+        fleet_id, ends_at_ms = status["fleet_id"], status["fleet_time_ms"] + 3_600_000
+        fleet.fetch_path(
+            "/v1/limits", sign_limit(key, fleet_id, 1, 200_000, ends_at_ms)
+        )
+        wait_until(
+            "the limit binds",
+            lambda: fleet.fetch_status()["limits"][0]["state"] == "delivered",
+        )
+        assert b"circulating_limit_watts 200000" in fleet.fetch_path("/metrics")
+        limit_ids = [held_limit["id"] for held_limit in fleet.fetch_status()["limits"]]
+        fleet.fetch_path(
+            "/v1/limits/release", sign_limit_release(key, fleet_id, limit_ids)
+        )
+        assert fleet.fetch_status()["limits"] == []

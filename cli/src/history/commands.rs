@@ -31,7 +31,7 @@ impl Columns {
 
     fn compute_outcome_rank(&self) -> u8 {
         match self.outcome.as_str() {
-            "delivered" => 2,
+            "delivered" | "confirmed" => 2,
             "accepted_without_majority" => 1,
             _ => 0,
         }

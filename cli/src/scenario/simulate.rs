@@ -54,6 +54,9 @@ pub struct Arguments {
     /// With --random-faults, give stops, releases and setpoints from many clients, change keys, and set clocks wrong
     #[arg(long, requires = "random_faults", conflicts_with_all = ["settlement", "large_fleets", "inverters", "output"])]
     commands: bool,
+    /// With --random-faults, set, lower, raise and clear a cap on circulating power, with ideal or imperfect inverters
+    #[arg(long, requires = "random_faults", conflicts_with_all = ["settlement", "large_fleets", "inverters", "commands"])]
+    limits: bool,
     /// The outcome does not depend on it [default: one per core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
@@ -90,6 +93,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             log::set_max_level(log::LevelFilter::Error);
         }
         Campaign::Commands
+    } else if arguments.limits {
+        Campaign::Limits
     } else if arguments.inverters {
         Campaign::Inverters
     } else if arguments.diffuse {

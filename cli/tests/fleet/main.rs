@@ -10,6 +10,7 @@ mod integrity;
 mod journey;
 mod ledger;
 mod lifecycle;
+mod limits;
 mod mesh;
 mod owner;
 mod pool;

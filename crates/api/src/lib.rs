@@ -3,6 +3,7 @@
 
 mod error_response;
 mod host;
+mod limit;
 pub mod mesh;
 pub mod quantity;
 pub mod releases;
@@ -11,6 +12,9 @@ mod stop;
 
 pub use error_response::ErrorResponse;
 pub use host::is_loopback_host;
+pub use limit::{
+    ActiveLimit, LimitId, LimitKind, LimitReleaseRequest, LimitRequest, LimitState, LimitTerms,
+};
 pub use nexbridge_commands::{Acknowledgement, Refusal, RefusalCode};
 pub use stop::{ActiveStop, ReleaseRequest, StopId, StopRequest};
 
@@ -107,6 +111,8 @@ pub enum BalancingState {
     Balanced,
     /// Some sites are outside the band and approach it as fast as their power allows.
     LimitedByPower,
+    /// They approach it as fast as the cap on circulating power allows.
+    LimitedByCap,
 }
 
 /// The unexpired setpoint.
@@ -250,6 +256,9 @@ pub struct Status {
     /// The stops that a release must name, oldest first.
     #[serde(default)]
     pub stops: Vec<ActiveStop>,
+    /// The limits on power that no confirmed release has ended, lowest first.
+    #[serde(default)]
+    pub limits: Vec<ActiveLimit>,
     /// Null without an unexpired setpoint.
     pub setpoint: Option<ActiveSetpoint>,
     /// The highest sequence that the gateway has seen, expired or not.
@@ -271,6 +280,9 @@ pub struct Status {
     pub is_settling: bool,
     /// The power that flows from some sites into others, as while they balance.
     pub circulating_w: Option<i64>,
+    /// The lowest limit on `circulating_w` that applies now. Null without one.
+    #[serde(default)]
+    pub circulating_limit_w: Option<i64>,
     /// What the fleet can deliver now, for at least 10 s, with three significant digits.
     pub available_discharge_w: Option<i64>,
     /// A magnitude.
@@ -417,6 +429,10 @@ pub enum EventKind {
     SitesOutOfService,
     SitesInService,
     SitesOutdated,
+    LimitChanged,
+    LimitDelivered,
+    BalancingCapped,
+    BalancingUncapped,
 }
 
 /// An entry of the gateway's stored event log.

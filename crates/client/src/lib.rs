@@ -4,6 +4,7 @@ mod environment;
 mod gateway_reports;
 mod hold;
 mod issuer;
+mod limits;
 mod operator;
 mod orders;
 mod receipt;
@@ -16,6 +17,7 @@ mod transmission;
 
 pub use environment::{Environment, Reply};
 pub use hold::{Hold, HoldEnd, RENEWAL_INTERVAL};
+pub use limits::{LimitClient, LimitSigner, select_replaced_limits};
 pub use operator::{OperatorClient, Submission};
 pub use receipt::{OperatorKeys, Outcome, Receipt};
 

@@ -15,7 +15,7 @@ pub use limits::{
 };
 pub use response::{Acknowledgement, Refusal, RefusalCode};
 pub use stop::{
-    HeldStop, MAX_STOP_COUNT, OrderId, Release, StopOrder, StopService, StopSummary, StoredOrders,
-    UnconfirmedOrder,
+    HeldLimit, HeldStop, LimitOrder, LimitRelease, MAX_LIMIT_COUNT, MAX_STOP_COUNT, OrderId,
+    Release, StopOrder, StopService, StopSummary, StoredOrders, UnconfirmedOrder,
 };
 pub use submission::{AcceptedOrder, SubmissionContext};

@@ -47,6 +47,8 @@ pub enum RefusalCode {
     ExceedsRating,
     /// The fleet is stopped, and takes no setpoint until the release.
     Stopped,
+    /// The gateway holds 256 limits, so some must be released first.
+    TooManyLimits,
     RateLimited,
     /// The request's body did not arrive in time.
     Timeout,

@@ -1,8 +1,9 @@
 //! What an operator's request must satisfy beyond its signed fields' validity, and what the answer may claim.
 
 use crate::{
-    Acknowledgement, Admission, MAX_STOP_COUNT, OrderId, Refusal, RefusalCode, Release,
-    SEQUENCE_STRIDE, StopOrder, StopService, StopSummary, UnconfirmedOrder, compute_max_sequence,
+    Acknowledgement, Admission, LimitOrder, MAX_LIMIT_COUNT, MAX_STOP_COUNT, OrderId, Refusal,
+    RefusalCode, Release, SEQUENCE_STRIDE, StopOrder, StopService, StopSummary, UnconfirmedOrder,
+    compute_max_sequence,
 };
 use nexbridge_protocol::Node;
 use nexbridge_types::keys::SignerKey;
@@ -18,6 +19,8 @@ pub enum AcceptedOrder {
     Release(OrderId),
     /// It names no stop, so it is neither stored nor forwarded, and ends no setpoint.
     EmptyRelease,
+    Limit(OrderId),
+    LimitRelease(OrderId),
 }
 
 /// What a gateway knows at `now`, against which it judges a request.
@@ -78,6 +81,28 @@ impl SubmissionContext<'_> {
         self.admission.admit_release(release.sequence)
     }
 
+    /// A limit that has ended is a mistake of its sender, who would otherwise rely on it.
+    pub fn check_limit(&self, order: &LimitOrder) -> Result<(), Refusal> {
+        if order
+            .limit
+            .has_ended(self.has_fleet_time.then_some(self.time))
+        {
+            let message = format!(
+                "ends_at_ms has passed; the fleet time is {} ms",
+                self.time.0
+            );
+            return Err(Refusal::new(RefusalCode::StaleTime, message));
+        }
+        let (limits, id) = (&self.stops.limits, OrderId::from_order(order));
+        if limits.len() >= MAX_LIMIT_COUNT && limits.iter().all(|held| held.id != id) {
+            let message = format!(
+                "this gateway holds the maximum of {MAX_LIMIT_COUNT} limits; release some first"
+            );
+            return Err(Refusal::new(RefusalCode::TooManyLimits, message));
+        }
+        Ok(())
+    }
+
     pub fn check_order_delivery(
         &self,
         service: &StopService,
@@ -86,6 +111,8 @@ impl SubmissionContext<'_> {
         match order {
             AcceptedOrder::Stop(id) => service.check_stop_delivery(id),
             AcceptedOrder::Release(id) => service.check_release_delivery(id),
+            AcceptedOrder::Limit(id) => service.check_limit_copies(id),
+            AcceptedOrder::LimitRelease(id) => service.check_release_copies(id),
             AcceptedOrder::EmptyRelease if !service.get_summary().stops.is_empty() => {
                 Err(UnconfirmedOrder::OtherStop)
             }

@@ -105,6 +105,10 @@ impl Lease {
         let remainder = (self.holds.iter()).fold(target, |remainder, hold| {
             remainder - hold.compute_presumed_power(time, target)
         });
-        self.totals.compute_site_power(&self.offer, remainder)
+        let power = self.totals.compute_site_power(&self.offer, remainder);
+        if self.offer.envelope.is_none() {
+            return power;
+        }
+        Power(self.compute_permitted_range(command).clamp(power.0 as f64) as i64)
     }
 }

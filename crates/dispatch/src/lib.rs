@@ -8,6 +8,7 @@
 
 mod balance;
 mod charge_filter;
+mod circulation;
 pub mod commission;
 mod controller;
 mod cover;
@@ -31,6 +32,7 @@ mod timing;
 mod topic;
 mod tracker;
 
+pub use circulation::{CapShare, Envelope, Flows};
 pub use controller::{Controller, OfferRequest, StatusNoise};
 pub use device::{Device, READING_TIMEOUT};
 pub use hold::{HOLD_COUNT, Hold, OwnHold};
@@ -39,8 +41,8 @@ pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use mean::{MeanOrigin, RatioMean};
 pub use meter::READING_AGE;
 pub use offer::{
-    FleetTotals, KNOT_COUNT, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, STATUS_LANES,
-    UNBALANCED_COUNT_LANE, list_lane_indexes,
+    CIRCULATION_LANES, FleetTotals, KNOT_COUNT, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE,
+    STATUS_LANES, UNBALANCED_COUNT_LANE, list_lane_indexes,
 };
 pub use quantity::OfferQuantity;
 pub use schedule::Schedule;

@@ -95,7 +95,6 @@ pub(crate) struct PowerRange {
 }
 
 impl PowerRange {
-    #[cfg(test)]
     pub(crate) const UNBOUNDED: Self = Self {
         lowest: f64::NEG_INFINITY,
         highest: f64::INFINITY,
@@ -122,6 +121,13 @@ impl PowerRange {
             lowest: self.lowest.min(other.lowest),
             highest: self.highest.max(other.highest),
         }
+    }
+
+    /// Converts the finite ends. `convert` must not decrease.
+    pub(crate) fn map(self, convert: impl Fn(f64) -> f64) -> Self {
+        let [lowest, highest] =
+            [self.lowest, self.highest].map(|end| if end.is_finite() { convert(end) } else { end });
+        Self { lowest, highest }
     }
 
     pub(crate) fn widen(self, margin: f64) -> Self {

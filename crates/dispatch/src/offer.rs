@@ -1,6 +1,7 @@
 //! The lanes of a dispatch epoch, and the clearing of a setpoint against their sums.
 
 use crate::Topic;
+use crate::circulation::{Envelope, FlowScale};
 use nexbridge_types::{Energy, FleetParameters, Power, RoundReport};
 use std::cmp::Ordering;
 
@@ -64,6 +65,8 @@ define_lanes! {
     pub(crate) RAMP_DELAY_LANE;
     /// The site's rating while its battery may deliver a power that no reading shows.
     pub(crate) UNMETERED_RATING_LANE;
+    /// Under a cap on circulating power, the discharge and the charge power of the center knot.
+    pub(crate) FLOW_LANES[2];
     /// The epoch's [`Topic`] gives their meaning.
     pub(crate) TOPIC_LANES[6];
     /// Per site, a lane holds a power or an energy in the [`LaneUnit`], a remainder below that unit, or at most
@@ -87,6 +90,27 @@ define_lanes! {
     pub(crate) END_LEVEL_COUNT_LANE;
     end = SUSTAINED_LANES_END
 }
+// The `TOPIC_LANES` of `Topic::CIRCULATION`, which the `circulation` module describes. Pairs start with discharge.
+define_lanes! {
+    first = TOPIC_LANES[0];
+    pub(crate) DEMAND_LANES[2];
+    pub(crate) ROOM_LANES[2];
+    pub(crate) EXCESS_ENERGY_LANE;
+    pub(crate) BOUND_COUNT_LANE;
+    end = CIRCULATION_LANES_END
+}
+/// For the privacy audit: the lanes that only a cap fills. The last one is an energy.
+pub const CIRCULATION_LANES: [usize; 7] = [
+    FLOW_LANES[0],
+    FLOW_LANES[1],
+    DEMAND_LANES[0],
+    DEMAND_LANES[1],
+    ROOM_LANES[0],
+    ROOM_LANES[1],
+    EXCESS_ENERGY_LANE,
+];
+const _: () = assert!(CIRCULATION_LANES_END <= TOPIC_LANES[0] + TOPIC_LANES.len());
+
 /// For the privacy audit: the lanes of a `SustainedPeriod` in their order, and the unmetered rating.
 pub const STATUS_LANES: [usize; 7] = [
     SUSTAINABLE_POWER_LANE,
@@ -187,12 +211,15 @@ impl LaneUnit {
 #[derive(Clone, Copy)]
 pub struct Offer {
     pub lanes: [i32; LANE_COUNT],
+    /// `None` without a cap on circulating power. It is not summed.
+    pub envelope: Option<Envelope>,
 }
 
 impl Offer {
     /// A gateway's input.
     pub const EMPTY: Self = Self {
         lanes: [0; LANE_COUNT],
+        envelope: None,
     };
 
     /// False for [`Self::EMPTY`].
@@ -228,8 +255,9 @@ impl FleetTotals {
         let max_power = REVISION_MARGIN * parameters.total_rating.max(peak_rating).0 as f64;
         let max_capacity = REVISION_MARGIN * parameters.total_capacity.0 as f64 + rounding;
         let max_site_count = (REVISION_MARGIN * f64::from(parameters.site_count)).ceil();
-        let curve = self.get_curve();
+        let curve = self.unit.decode_curve(&self.lanes);
         curve.is_sorted()
+            && (FLOW_LANES.iter()).all(|lane| (0.0..=max_power).contains(&decode_lane(*lane)))
             && curve.iter().all(|power| power.abs() <= max_power)
             && (0.0..=max_capacity).contains(&decode_lane(IN_SERVICE_CAPACITY_LANE))
             && decode_lane(STORED_ENERGY_LANE).abs() <= max_capacity
@@ -238,7 +266,7 @@ impl FleetTotals {
 
     /// Returns the power of the site that made `offer`, for a fleet power of `target`.
     pub fn compute_site_power(&self, offer: &Offer, target: Power) -> Power {
-        let curve = self.unit.decode_curve(&offer.lanes);
+        let curve = FlowScale::from_totals(self).decode_curve(&offer.lanes, self.unit);
         Power(self.find_clearing_point(target).interpolate(&curve).round() as i64)
     }
 
@@ -279,6 +307,7 @@ impl FleetTotals {
             .max(Energy::ZERO),
             ratio_mean_site_count: self.lanes[RATIO_MEAN_COUNT_LANE].max(0) as u32,
             unbalanced_site_count: self.get_unbalanced_count(),
+            circulation: self.build_circulation_report(),
             ..RoundReport::default()
         }
     }
@@ -296,7 +325,7 @@ impl FleetTotals {
     }
 
     pub(crate) fn get_curve(&self) -> Curve {
-        self.unit.decode_curve(&self.lanes)
+        FlowScale::from_totals(self).decode_curve(&self.lanes, self.unit)
     }
 
     pub(crate) fn find_clearing_point(&self, target: Power) -> ClearingPoint {

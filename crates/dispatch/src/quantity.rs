@@ -85,7 +85,10 @@ impl Offer {
     /// Limits the powers to those that a site with `nameplate` can prove.
     pub fn cap_powers(mut self, nameplate: &Nameplate, unit: LaneUnit) -> Self {
         let bounds = OfferQuantity::MeteredPower.compute_bounds(nameplate, unit);
-        for lane in (0..KNOT_COUNT).chain([METERED_POWER_LANE, GROSS_POWER_LANE]) {
+        for lane in (0..KNOT_COUNT)
+            .chain(FLOW_LANES)
+            .chain([METERED_POWER_LANE, GROSS_POWER_LANE])
+        {
             self.lanes[lane] = self.lanes[lane].clamp(*bounds.start(), *bounds.end());
         }
         self

@@ -137,6 +137,14 @@ impl Schedule {
         self.iterate_started_ramps(time).next()?.destination
     }
 
+    /// Iterates over the leases that have a weight at `time` or will have one.
+    pub(crate) fn iterate_effective_leases(&self, time: Instant) -> impl Iterator<Item = &Lease> {
+        let is_complete = |lease: &Lease| lease.times.start + lease.times.ramp_duration <= time;
+        let first_index = self.leases.iter().rposition(is_complete).unwrap_or(0);
+        (self.leases.range(first_index..))
+            .filter(move |lease| time < lease.times.end + lease.times.final_ramp_duration)
+    }
+
     /// In the order of their starts.
     fn iterate_ramps(&self) -> impl DoubleEndedIterator<Item = Ramp<'_>> {
         self.leases.iter().enumerate().flat_map(|(index, lease)| {

@@ -61,6 +61,11 @@ impl CurveTracker {
         self.goal_curve
     }
 
+    /// Makes the next offer begin a ramp as fast as that of a curve that starts from zero.
+    pub(crate) fn repeat_start_ramp(&mut self) {
+        self.goal_curve = None;
+    }
+
     /// Sets `curve` to the part of `desired` that has the sign of the command, and ends any forced ramp.
     pub(crate) fn restart_curve(&mut self, curve: &mut Curve, desired: Curve) {
         *self = Self {

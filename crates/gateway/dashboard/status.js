@@ -21,6 +21,8 @@ import { getElement } from "./poll.js";
  * @property {number | null} out_of_service_capacity_wh
  * @property {number | null} uncontrolled_w
  * @property {number | null} circulating_w
+ * @property {number | null} circulating_limit_w
+ * @property {{state: string, limit: {power_w: number}}[]} limits
  * @property {number | null} available_discharge_w
  * @property {number | null} available_charge_w
  * @property {Record<string, number | null>} sustainable
@@ -29,7 +31,7 @@ import { getElement } from "./poll.js";
  * @property {number | null} unreachable_capacity_wh
  * @property {number} gateway_count
  * @property {string[]} reachable_gateways
- * @property {"unknown" | "idle" | "balanced" | "limited_by_power"} balancing
+ * @property {"unknown" | "idle" | "balanced" | "limited_by_power" | "limited_by_cap"} balancing
  * @property {number | null} unbalanced_site_count
  * @property {number | null} ratio_mean_site_count
  * @property {{is_curve_from_ratio: boolean | null, curve_percent: number | null, mean_percent: number | null}} ratio_consensus
@@ -105,9 +107,16 @@ function showCommand({ stop, setpoint, commanded_w: commandedW }) {
 }
 
 /** @param {Status} status */
+function formatCap({ circulating_limit_w: capW, limits }) {
+  if (capW === null) return "";
+  const isDelivered = limits.some(({ state, limit }) => limit.power_w === capW && state === "delivered");
+  return `\nCap of ${formatPower(capW)}${isDelivered ? "" : ", not yet binding everywhere"}`;
+}
+
+/** @param {Status} status */
 function showPower(status) {
   const circulation = `${formatPower(status.circulating_w)} circulates between sites`;
-  showTile("delivered", formatPower(status.delivered_w), circulation);
+  showTile("delivered", formatPower(status.delivered_w), circulation + formatCap(status));
   const shortfall = formatPower(status.shortfall_w);
   if (status.is_shortfall_persistent) showTile("shortfall", shortfall, "Beyond tolerance for over 10 s", "critical");
   else if (status.is_settling) showTile("shortfall", "–", "Measured during a step of the setpoint");
@@ -143,10 +152,11 @@ function showSites(status) {
     `Uncontrolled power: ${status.uncontrolled_w === null ? "unknown" : formatPower(status.uncontrolled_w)}`,
     status.out_of_service_capacity_wh ? "warning" : "",
   );
+  const limitation = status.balancing === "limited_by_cap" ? "Cap-limited" : "Power-limited";
   if (status.balancing === "unknown") showTile("balancing", "–", "Unknown");
   else if (status.balancing === "idle") showTile("balancing", "Idle", "Starts with the next setpoint");
   else if (status.balancing === "balanced") showTile("balancing", "Balanced", "All sites are within the band");
-  else showTile("balancing", "Power-limited", `Sites still converging: ${status.unbalanced_site_count}`, "warning");
+  else showTile("balancing", limitation, `Sites still converging: ${status.unbalanced_site_count}`, "warning");
   const { due_interval: interval, saved_site_count: savedCount } = status.settlement;
   if (interval === null) {
     showTile("settlement", "–", "No interval is due yet");

@@ -76,6 +76,11 @@ impl Service for StopHandle {
 
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
         let mut state = self.lock_state();
+        // A site confirms a limit only once it is stored.
+        if state.service.check_storage().is_err() {
+            let version = state.file.get_stored_version();
+            state.service.handle_stored(version);
+        }
         let output = state.service.poll_output(now);
         if let Some(content) = state.service.poll_store() {
             state.file.write_content(content);

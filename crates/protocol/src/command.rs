@@ -6,6 +6,7 @@ use nexbridge_dispatch::{
     Controller, FleetTotals, HOLD_COUNT, Hold, Lease, LeaseTimes, LeaseTiming, Offer, OfferRequest,
     OwnHold, Schedule, Topic,
 };
+use nexbridge_types::limit::LimitSet;
 use nexbridge_types::{
     BatteryReading, Energy, FleetParameters, GatewaySet, Instant, NodeId, Power, RoundReport,
     ServiceEvent, StopState,
@@ -69,6 +70,7 @@ pub struct Command {
     pub has_outdated_manifest: bool,
     /// As the newest announcement states it.
     pub is_fleet_active: bool,
+    pub limits: LimitSet,
     newest_lease: Option<HeldLease>,
     /// The epochs' leases, at a gateway too.
     schedule: Schedule,
@@ -90,6 +92,7 @@ impl Command {
             is_power_held: false,
             has_outdated_manifest: false,
             is_fleet_active: false,
+            limits: LimitSet::default(),
             newest_lease: None,
             schedule: Schedule::default(),
             reported_result: None,
@@ -264,6 +267,7 @@ impl Command {
                 is_manifest_current: report.is_manifest_current,
                 usual_age: report.usual_age,
                 curve_source: report.curve_source,
+                circulation_cap: report.circulation_cap,
                 gateways: lease.gateways,
                 holds_command: lease.holds_command,
                 is_in_service: lease.offer.is_in_service(),
@@ -302,6 +306,9 @@ impl Command {
         let command = self.flood.get_commanded_power(now).unwrap_or_default();
         let mut offer = controller.build_offer(now, request, command);
         controller.write_status_lanes(now, &mut offer, request.unit, topic, parameters);
+        if topic == Topic::CIRCULATION {
+            controller.write_circulation_lanes(now, &mut offer, request.unit);
+        }
         offer
     }
 

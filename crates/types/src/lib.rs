@@ -6,6 +6,7 @@ pub mod inlets;
 pub mod inverter;
 pub mod keys;
 pub mod level;
+pub mod limit;
 pub mod manifest;
 mod meter_id;
 pub mod node_id;

@@ -1,5 +1,6 @@
 //! The contract between a node and the protocols that share its links, such as settlement.
 
+use crate::limit::{CirculationReport, LimitSet};
 use crate::stop::KeyHistory;
 use crate::{
     BatteryReading, Energy, FleetTime, GatewaySet, Instant, NodeId, NodeManifest, Power, StopState,
@@ -171,6 +172,10 @@ pub struct RoundReport {
     pub unbalanced_site_count: u32,
     /// Sites that balance toward the mean from ratio consensus. The others use the gathered mean.
     pub ratio_mean_site_count: u32,
+    /// The cap on circulating power under which the sites have made their offers.
+    pub circulation_cap: Option<Power>,
+    /// `None` if the epoch has summed another figure.
+    pub circulation: Option<CirculationReport>,
     /// That of the summed offer curve. Only a leased one can come from ratio consensus.
     pub curve_source: TotalsSource,
 }
@@ -250,6 +255,8 @@ pub enum ServiceOutput {
     SetPublishedRevision(u64),
     /// Makes the node follow the stops and releases, which the service has verified.
     ApplyStop(StopState),
+    /// The same for the limits.
+    ApplyLimits(LimitSet),
     /// While true, the site relays and is counted, but stays out of service.
     HoldPower(bool),
     /// Drops all datagrams from these neighbors, so that their links go down. It replaces the earlier list.

@@ -14,12 +14,14 @@ const MAX_IGNORED_TRANSIENT_W: f64 = 0.01;
 pub struct PowerSample {
     pub time: Instant,
     pub total_power: Power,
+    /// The sum of the magnitudes.
+    pub gross_power: Power,
 }
 
 struct PowerSampler {
     next_sample_time: Instant,
-    /// The sum in W over the models that have reached each sample, from `next_sample_time` on.
-    totals: VecDeque<f64>,
+    /// The net and the gross sum in W over the models that have reached each sample, from `next_sample_time` on.
+    totals: VecDeque<(f64, f64)>,
 }
 
 impl PowerSampler {
@@ -32,24 +34,28 @@ impl PowerSampler {
         };
         let indexes = count_samples(start)..count_samples(end);
         if self.totals.len() < indexes.end {
-            self.totals.resize(indexes.end, 0.0);
+            self.totals.resize(indexes.end, (0.0, 0.0));
         }
         let is_steady = response.input_w_per_s == 0.0
             && response.compute_transient_bound_w() < MAX_IGNORED_TRANSIENT_W;
-        for (total, index) in self.totals.range_mut(indexes.clone()).zip(indexes) {
-            *total += if is_steady {
+        for ((total, gross), index) in self.totals.range_mut(indexes.clone()).zip(indexes) {
+            let power_w = if is_steady {
                 response.input_w
             } else {
                 let elapsed_us = first_us + index as u64 * SAMPLE_INTERVAL_US - start.0;
                 response.advance(elapsed_us as f64 / 1e6).power_w
             };
+            *total += power_w;
+            *gross += power_w.abs();
         }
     }
 
     fn take_sample(&mut self) -> PowerSample {
+        let (total_w, gross_w) = self.totals.pop_front().unwrap_or_default();
         let sample = PowerSample {
             time: self.next_sample_time,
-            total_power: Power(self.totals.pop_front().unwrap_or_default().round() as i64),
+            total_power: Power(total_w.round() as i64),
+            gross_power: Power(gross_w.round() as i64),
         };
         self.next_sample_time += POWER_SAMPLE_INTERVAL;
         sample
@@ -70,7 +76,7 @@ impl BatteryBank {
         }
     }
 
-    /// Starts power samples at `origin`. Each undrained sample then occupies 8 bytes.
+    /// Starts power samples at `origin`. Each undrained sample then occupies 16 bytes.
     ///
     /// `origin` may precede an earlier call's `now` only if the models were idle in between.
     pub fn start_sampling(&mut self, origin: Instant) {

@@ -52,6 +52,7 @@ pub(crate) fn build_traces(
         traces.power.extend(samples.iter().map(|sample| PowerRow {
             time_s: (sample.time - origin).as_millis() as f64 / 1e3,
             total_power_w: sample.total_power.0 as f64,
+            gross_power_w: Some(sample.gross_power.0 as f64),
         }));
         let rows = bank.advance_all(now).iter().zip(sites);
         (traces.batteries)

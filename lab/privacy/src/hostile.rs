@@ -115,6 +115,7 @@ impl HostileNeighbor {
             },
         };
         let statement = Statement {
+            circulation_cap: None,
             layout: Layout::from_level(nexbridge_types::Level::FIRST),
             topic: Topic::NONE,
             manifest_revision: 1,

@@ -3,6 +3,7 @@
 use crate::battery_process::BatteryProcess;
 use crate::clock::{RunClock, truncate_time};
 use crate::host::Host;
+use crate::limits::{find_limit_deficit, submit_limits};
 use crate::operator::Operator;
 use crate::stalls::{build_stall_rows, record_stalls};
 use crate::{Interrupt, RunOptions};
@@ -48,7 +49,8 @@ impl Execution<'_> {
             self.host.check_health()?;
             let deficit = self.operator.as_ref().and_then(|operator| {
                 let deficit = operator.find_startup_deficit();
-                deficit.or_else(|| operator.publish_prices(self.scenario).err())
+                (deficit.or_else(|| operator.publish_prices(self.scenario).err()))
+                    .or_else(|| find_limit_deficit(&operator.build_limit_client(), self.scenario))
             });
             let time_s = self.clock.get_time_s();
             match (deficit, time_s < deadline_s) {
@@ -85,6 +87,15 @@ impl Execution<'_> {
             let threads = operator.as_ref().map(|operator| {
                 [
                     scope.spawn(|| operator.submit_setpoints(scenario, clock, directory, stop)),
+                    scope.spawn(|| {
+                        submit_limits(
+                            &operator.build_limit_client(),
+                            scenario,
+                            clock,
+                            directory,
+                            stop,
+                        )
+                    }),
                     scope.spawn(|| {
                         operator.record_status(options, duration_s, clock, directory, stop)
                     }),

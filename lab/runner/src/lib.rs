@@ -13,6 +13,7 @@ mod execution;
 mod host;
 mod interrupt;
 mod ledgers;
+mod limits;
 mod logs;
 mod multi_host;
 mod operator;

@@ -3,9 +3,10 @@
 use crate::clock::{RunClock, truncate_time};
 use crate::{Interrupt, RunOptions, record_exclusions};
 use anyhow::Result;
-use nexbridge_api::{BalancingState, Status};
+use nexbridge_api::{BalancingState, LimitState, Status};
 use nexbridge_client::{
-    ClientOptions, GatewayClient, OperatorClient, RENEWAL_INTERVAL, Receipt, Submission,
+    ClientOptions, GatewayClient, LimitClient, LimitSigner, OperatorClient, RENEWAL_INTERVAL,
+    Receipt, Submission,
 };
 use nexbridge_scenario::Scenario;
 use nexbridge_scenario::traces::{StatusRow, TraceRow, TraceWriter, write_rows};
@@ -99,6 +100,17 @@ impl Operator {
             secret,
             fleet_id: parameters.fleet_id,
         })
+    }
+
+    pub fn build_limit_client(&self) -> LimitClient {
+        LimitClient {
+            gateways: self.gateways.clone(),
+            signer: LimitSigner {
+                fleet_id: self.fleet_id,
+                secret: self.secret.clone(),
+            },
+            source: "nexbridge scenario".into(),
+        }
     }
 
     pub fn get_dashboard_url(&self) -> &str {
@@ -249,10 +261,13 @@ pub fn convert_status(status: &Status) -> StatusRow {
         age_s: status.age_s,
         ratio_mean_site_count: status.ratio_mean_site_count,
         is_curve_from_ratio: status.ratio_consensus.is_curve_from_ratio,
+        delivered_limit_w: (status.limits.iter())
+            .find(|held| held.state == LimitState::Delivered)
+            .map(|held| held.limit.power_w),
         is_balancing_power_limited: match status.balancing {
             BalancingState::Unknown | BalancingState::Idle => None,
             BalancingState::Balanced => Some(false),
-            BalancingState::LimitedByPower => Some(true),
+            BalancingState::LimitedByPower | BalancingState::LimitedByCap => Some(true),
         },
     }
 }

@@ -7,6 +7,7 @@ mod fault;
 mod generate;
 mod html;
 mod inverter;
+mod limit;
 mod network;
 mod price;
 mod scenario;
@@ -22,6 +23,7 @@ pub use generate::{
 };
 pub use html::write_report;
 pub use inverter::{Inverter, InverterClass, RevertTimer, read_inverters, write_inverters};
+pub use limit::{LimitRow, read_limits, write_limits};
 pub use network::{Delivery, NetworkModel};
 pub use nexbridge_tables::error::FileError;
 pub use nexbridge_tables::input::{

@@ -1,8 +1,8 @@
 //! A scenario directory.
 
 use crate::{
-    Fault, Inverter, PriceRow, Settings, read_faults, read_inverters, read_prices, write_faults,
-    write_inverters, write_prices,
+    Fault, Inverter, LimitRow, PriceRow, Settings, read_faults, read_inverters, read_limits,
+    read_prices, write_faults, write_inverters, write_limits, write_prices,
 };
 use nexbridge_settlement::Price;
 use nexbridge_settlement::gateway::PriceChange;
@@ -28,11 +28,13 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Sorted by time. Before the first, the manifest's default price holds.
     pub prices: Vec<PriceRow>,
+    /// Sorted by time.
+    pub limits: Vec<LimitRow>,
     pub settings: Settings,
 }
 
 impl Scenario {
-    pub const FILE_NAMES: [&str; 7] = [
+    pub const FILE_NAMES: [&str; 8] = [
         "scenario.toml",
         "sites.csv",
         "inverters.csv",
@@ -40,6 +42,7 @@ impl Scenario {
         "setpoints.csv",
         "faults.csv",
         "prices.csv",
+        "limits.csv",
     ];
 
     pub fn load(directory: &Path) -> Result<Self, FileError> {
@@ -56,7 +59,10 @@ impl Scenario {
         let inverters = (inverters_path.exists()).then(|| read_inverters(&inverters_path, &sites));
         let prices_path = directory.join("prices.csv");
         let prices = prices_path.exists().then(|| read_prices(&prices_path));
+        let limits_path = directory.join("limits.csv");
+        let limits = limits_path.exists().then(|| read_limits(&limits_path));
         Ok(Self {
+            limits: limits.transpose()?.unwrap_or_default(),
             prices: prices.transpose()?.unwrap_or_default(),
             inverters: inverters.transpose()?.unwrap_or_default(),
             sites,
@@ -81,6 +87,7 @@ impl Scenario {
         input::write_links(&directory.join("links.csv"), &self.links)?;
         input::write_setpoints(&directory.join("setpoints.csv"), &self.setpoints)?;
         write_prices(&directory.join("prices.csv"), &self.prices)?;
+        write_limits(&directory.join("limits.csv"), &self.limits)?;
         write_faults(&directory.join("faults.csv"), &self.faults)
     }
 

@@ -34,7 +34,7 @@ pub struct Process {
     pub role: Role,
     pub membership: MembershipService,
     pub audit: AuditService,
-    /// Only in the command campaign.
+    /// Only in the command campaign, and in a scenario with limits.
     pub commands: Option<Box<CommandServices>>,
     /// The local time at which the process next does the work of its other threads.
     pub next_background_poll_at: Instant,

@@ -2,7 +2,7 @@
 
 use crate::clock::TimeBase;
 use nexbridge_scenario::{
-    FaultAction, NodeChange, Scenario, build_timeline, compute_snapshot_time_s,
+    FaultAction, LimitRow, NodeChange, Scenario, build_timeline, compute_snapshot_time_s,
 };
 use nexbridge_types::{Instant, NodeId, Power};
 use std::collections::VecDeque;
@@ -11,6 +11,8 @@ use std::collections::VecDeque;
 const REPLAY_DELAY_S: f64 = 0.025;
 /// The operator repeats the prices, because the log may start late.
 const PRICE_SUBMISSION_TIMES_S: std::ops::Range<i32> = -8..0;
+/// The cap of time 0 is given during the start-up.
+const INITIAL_LIMIT_TIME_S: f64 = -12.0;
 
 pub enum Action {
     ChangeNode(NodeId, NodeChange),
@@ -18,6 +20,8 @@ pub enum Action {
     StartRollback(NodeId),
     SubmitSetpoint(Power),
     SubmitPrices,
+    ChangeLimit(LimitRow),
+    RetryLimitOrders,
     /// Earlier requests reach a gateway again, at the moment at which it knows least.
     ReplaySetpoints(NodeId),
 }
@@ -45,6 +49,14 @@ pub fn build_schedule(scenario: &Scenario, time_base: TimeBase) -> VecDeque<(Ins
     }
     for row in scenario.build_setpoint_schedule() {
         add_action(row.time_s, Action::SubmitSetpoint(row.power));
+    }
+    for &row in &scenario.limits {
+        let time_s = if row.time_s > 0.0 {
+            row.time_s
+        } else {
+            INITIAL_LIMIT_TIME_S
+        };
+        add_action(time_s, Action::ChangeLimit(row));
     }
     if !scenario.prices.is_empty() {
         for time_s in PRICE_SUBMISSION_TIMES_S {

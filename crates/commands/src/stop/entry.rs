@@ -73,7 +73,7 @@ impl Countersignature {
         keyring.known_voters.iter().any(|voters| {
             self.is_vote_of(voters)
                 || is_about_stop
-                    && order.get_stop().is_some()
+                    && order.is_restriction()
                     && voters.keys.contains(&self.gateway_key)
         })
     }
@@ -104,7 +104,7 @@ impl Entry {
     pub fn verify_order(&self, keyring: &Keyring) -> Option<Self> {
         let order = &self.order;
         let is_authentic = order.get_fleet_id() == keyring.fleet_id
-            && order.get_named_stops().len() <= MAX_STOP_COUNT
+            && order.get_named_orders().len() <= MAX_STOP_COUNT
             && is_valid_signature(
                 order.to_signed_bytes(),
                 self.signature,

@@ -75,7 +75,7 @@ impl Peer {
             let Some(entry) = register.entries.get(id) else {
                 return false;
             };
-            let is_release = entry.order.get_stop().is_none();
+            let is_release = !entry.order.is_restriction();
             if is_release && self.unacknowledged_release_count >= RELEASE_WINDOW {
                 return true;
             }

@@ -14,6 +14,8 @@ fn stops_are_unchanged() {
         .add_bytes("file", &encode_register(&register))
         .add_signable::<StopOrder>()
         .add_signable::<Release>()
+        .add_signable::<super::LimitOrder>()
+        .add_signable::<super::LimitRelease>()
         .add_type::<Entry>("entry")
         .add_type::<Message>("message")
         .assert_unchanged("stops");

@@ -30,7 +30,7 @@ impl DatedClaim {
     pub fn to_signed_bytes(self, order: &Order) -> Vec<u8> {
         let order_bytes = match order {
             Order::Stop(order) => order.get_bytes(),
-            Order::Release(_) => &[],
+            _ => &[],
         };
         postcard::to_extend(&self, [STATEMENT_DOMAIN, order_bytes].concat())
             .expect("encoding into a Vec is infallible")

@@ -1,4 +1,4 @@
-//! Replicates the operator's stops and releases, and applies them to the node.
+//! Replicates the operator's stops, limits and releases, and applies them to the node.
 //!
 //! A release names the stops that it ends, and the fleet is stopped while a stop is named by no valid release.
 //! Neighbors merge their orders by union, and no clock is read. See `journal/causal-stops.md`.
@@ -9,6 +9,7 @@ mod file;
 #[cfg(test)]
 mod golden_bytes;
 mod keyring;
+mod limit;
 mod migration;
 #[cfg(test)]
 mod model_check;
@@ -19,12 +20,14 @@ mod summary;
 mod tests;
 
 pub use file::StoredOrders;
+pub use limit::{HeldLimit, LimitOrder, LimitRelease, MAX_LIMIT_COUNT};
 pub use order::{MAX_STOP_COUNT, OrderId, Release, StopOrder};
 pub use summary::{HeldStop, StopSummary};
 
 use entry::{Claim, Countersigner, Entry};
 use exchange::{Peer, Received, decode_message};
 use keyring::Keyring;
+use nexbridge_types::limit::LimitSet;
 use nexbridge_types::{
     Channel, Encoded, FleetParameters, FleetTime, Instant, NodeId, SecretKey, Service,
     ServiceEvent, ServiceOutput, Signed,
@@ -79,6 +82,7 @@ pub struct StopService {
     written_version: u64,
     /// The entries whose newest state is not on the disk, each with the first version of the file that has it.
     unstored_versions: BTreeMap<OrderId, u64>,
+    published_limits: LimitSet,
     outputs: VecDeque<ServiceOutput>,
 }
 
@@ -102,6 +106,7 @@ impl StopService {
             is_store_due: false,
             written_version: 0,
             unstored_versions: BTreeMap::new(),
+            published_limits: LimitSet::default(),
             outputs: VecDeque::new(),
         };
         service.register.keyring.apply_parameters(parameters);
@@ -142,6 +147,10 @@ impl StopService {
             stop.signature,
             Vec::new(),
         );
+        self.accept_restriction(now, time, entry)
+    }
+
+    fn accept_restriction(&mut self, now: Instant, time: FleetTime, entry: Entry) -> OrderId {
         let mut changes = Changes::default();
         let id = self.register.merge_entry(&entry, &mut changes);
         if let Some(signer) = self
@@ -185,11 +194,18 @@ impl StopService {
         if self.summary.state.is_stopped {
             return Err(UnconfirmedOrder::OtherStop);
         }
+        match self.check_release_copies(id) {
+            Ok(()) if !self.summary.stops.is_empty() => Err(UnconfirmedOrder::NoMajority),
+            outcome => outcome,
+        }
+    }
+
+    /// Succeeds if the release `id` is certified and stored at this gateway, and a site holds it.
+    pub fn check_release_copies(&self, id: OrderId) -> Result<(), UnconfirmedOrder> {
         match self.check_copies(id) {
             Err(UnconfirmedOrder::NoMajority) if !self.reaches_most_sites => {
                 Err(UnconfirmedOrder::FewSites)
             }
-            Ok(()) if !self.summary.stops.is_empty() => Err(UnconfirmedOrder::NoMajority),
             outcome => outcome,
         }
     }
@@ -227,7 +243,11 @@ impl StopService {
 
     /// Takes the `version` of the newest content that is on the disk.
     pub fn handle_stored(&mut self, version: u64) {
+        let unstored_count = self.unstored_versions.len();
         (self.unstored_versions).retain(|_, first_version| *first_version > version);
+        if self.unstored_versions.len() < unstored_count {
+            self.publish_limits();
+        }
     }
 
     fn is_manifest_current(&self) -> bool {
@@ -248,6 +268,7 @@ impl StopService {
         self.is_store_due |= changes.has_removal || !changes.updated_ids.is_empty();
         let next_version = self.written_version + 1;
         (self.unstored_versions).extend(changes.updated_ids.iter().map(|id| (*id, next_version)));
+        self.publish_limits();
         (self.site_copy_ids).retain(|id| self.register.entries.contains_key(id));
         for (&id, peer) in &mut self.peers {
             peer.unsent_ids.extend(&changes.updated_ids);
@@ -279,7 +300,8 @@ impl StopService {
 
     fn start_session(&mut self, id: NodeId) {
         let stops = self.summary.stops.iter().filter(|stop| !stop.is_released);
-        let stop_ids = stops.map(|stop| stop.id).collect();
+        let limit_ids = self.summary.limits.iter().map(|limit| limit.id);
+        let stop_ids = stops.map(|stop| stop.id).chain(limit_ids).collect();
         self.peers.insert(id, Peer::default());
         self.update_peer(id, |peer, register| {
             (peer.unsent_ids, peer.is_digest_due) = (stop_ids, !register.entries.is_empty());
@@ -289,7 +311,7 @@ impl StopService {
     fn record_site_copy(&mut self, sender: NodeId, id: OrderId, copy: &Entry) {
         if self.signer.is_some()
             && !sender.is_gateway()
-            && (copy.order.get_stop().is_some() || copy.is_certified(&self.register.keyring))
+            && (copy.order.is_restriction() || copy.is_certified(&self.register.keyring))
         {
             self.site_copy_ids.insert(id);
         }

@@ -1,5 +1,6 @@
 //! What an operator signs in order to stop the fleet, and to release it.
 
+use super::limit::{LimitOrder, LimitRelease};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{Encoded, FleetTime};
@@ -16,6 +17,11 @@ impl OrderId {
     fn from_signed_bytes(bytes: &[u8]) -> Self {
         let hash = blake3::hash(bytes);
         Self(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// Returns 53 of its bits, which identify an order without a number in a log.
+    pub fn to_number(self) -> u64 {
+        (u128::from_be_bytes(self.0) >> (u128::BITS - 53)) as u64
     }
 
     pub fn from_order(order: &impl Signable) -> Self {
@@ -64,6 +70,8 @@ impl Signable for Release {
 pub(super) enum Order {
     Stop(Encoded<StopOrder>),
     Release(Encoded<Release>),
+    Limit(Encoded<LimitOrder>),
+    LimitRelease(Encoded<LimitRelease>),
 }
 
 impl Order {
@@ -71,6 +79,10 @@ impl Order {
         match self {
             Self::Stop(stop) => [StopOrder::DOMAIN.as_bytes(), stop.get_bytes()].concat(),
             Self::Release(release) => [Release::DOMAIN.as_bytes(), release.get_bytes()].concat(),
+            Self::Limit(limit) => [LimitOrder::DOMAIN.as_bytes(), limit.get_bytes()].concat(),
+            Self::LimitRelease(release) => {
+                [LimitRelease::DOMAIN.as_bytes(), release.get_bytes()].concat()
+            }
         }
     }
 
@@ -82,6 +94,8 @@ impl Order {
         match self {
             Self::Stop(stop) => stop.fleet_id,
             Self::Release(release) => release.fleet_id,
+            Self::Limit(limit) => limit.fleet_id,
+            Self::LimitRelease(release) => release.fleet_id,
         }
     }
 
@@ -89,14 +103,29 @@ impl Order {
         match self {
             Self::Stop(stop) => stop.operator_key,
             Self::Release(release) => release.operator_key,
+            Self::Limit(limit) => limit.operator_key,
+            Self::LimitRelease(release) => release.operator_key,
         }
     }
 
-    pub fn get_sequence(&self) -> u64 {
+    /// `None` for the orders that concern limits, which void no setpoint.
+    pub fn get_sequence(&self) -> Option<u64> {
         match self {
-            Self::Stop(stop) => stop.sequence,
-            Self::Release(release) => release.sequence,
+            Self::Stop(stop) => Some(stop.sequence),
+            Self::Release(release) => Some(release.sequence),
+            Self::Limit(_) | Self::LimitRelease(_) => None,
         }
+    }
+
+    /// Whether it is a stop or a limit, which is safe to obey and holds until a release names it.
+    pub fn is_restriction(&self) -> bool {
+        self.get_stop().is_some() || matches!(self, Self::Limit(_))
+    }
+
+    /// Whether it ends `restriction` by naming it. Only a release with a sequence may end a stop.
+    pub fn can_release(&self, restriction: &Self) -> bool {
+        restriction.is_restriction()
+            && self.get_sequence().is_some() == restriction.get_sequence().is_some()
     }
 
     pub fn get_stop(&self) -> Option<&StopOrder> {
@@ -113,9 +142,10 @@ impl Order {
         }
     }
 
-    pub fn get_named_stops(&self) -> &[OrderId] {
+    pub fn get_named_orders(&self) -> &[OrderId] {
         match self {
-            Self::Stop(_) => &[],
+            Self::Stop(_) | Self::Limit(_) => &[],
+            Self::LimitRelease(release) => &release.limit_ids,
             Self::Release(release) => &release.stop_ids,
         }
     }

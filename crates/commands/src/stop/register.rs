@@ -80,7 +80,7 @@ impl Register {
         self.remove_entries(invalid_ids.map(|(id, _)| *id).collect(), changes);
         if let Some(signer) = signer {
             let may_sign = |entry: &Entry| {
-                (entry.order.get_stop().is_some()
+                (entry.order.is_restriction()
                     || is_manifest_current
                     || entry.is_certified(&self.keyring))
                     && self.is_valid(entry)
@@ -92,7 +92,7 @@ impl Register {
             }
         }
         let is_certified = |entry: &Entry| entry.is_certified(&self.keyring);
-        let mut ended_ids = self.list_ended_stops(is_certified);
+        let mut ended_ids = self.list_ended_orders(is_certified);
         ended_ids.retain(|id| !is_dated(&self.entries[id]));
         ended_ids.extend(self.list_outdated_stops(is_certified));
         self.remove_entries(ended_ids, changes);
@@ -113,7 +113,7 @@ impl Register {
         let has_current_majority = || entry.has_majority(&self.keyring.current_voters);
         match status {
             KeyStatus::Current => true,
-            KeyStatus::Removed(_) if entry.order.get_stop().is_some() => {
+            KeyStatus::Removed(_) if entry.order.is_restriction() => {
                 !entry.get_countersignatures().is_empty()
             }
             // The keys of former gateways may be stolen too.
@@ -122,14 +122,14 @@ impl Register {
                     || entry.is_certified(&self.keyring) && !self.names_stop_since(entry, revision)
             }
             KeyStatus::Unknown => {
-                has_current_majority() && entry.order.get_named_stops().is_empty()
+                has_current_majority() && entry.order.get_named_orders().is_empty()
             }
         }
     }
 
     /// Whether `release` names a stop that a gateway has accepted under `revision` or a later one.
     fn names_stop_since(&self, release: &Entry, revision: u64) -> bool {
-        let stops = release.order.get_named_stops().iter();
+        let stops = release.order.get_named_orders().iter();
         (stops.filter_map(|id| self.entries.get(id)))
             .flat_map(Entry::iterate_acceptances)
             .any(|(accepted_revision, _)| accepted_revision >= revision)
@@ -141,17 +141,17 @@ impl Register {
 
     pub fn iterate_valid_releases(&self) -> impl Iterator<Item = &Entry> {
         (self.entries.values())
-            .filter(|entry| entry.order.get_stop().is_none() && self.is_valid(entry))
+            .filter(|entry| !entry.order.is_restriction() && self.is_valid(entry))
     }
 
-    /// Returns the held stops that a valid order ends, among the orders that `is_counted` selects.
-    pub fn list_ended_stops(&self, is_counted: impl Fn(&Entry) -> bool) -> BTreeSet<OrderId> {
-        let stop_ids = BTreeSet::from_iter(self.iterate_stops().map(|(id, _)| id));
-        let named_ids = (self.iterate_valid_releases())
-            .filter(|release| is_counted(release))
-            .flat_map(|release| release.order.get_named_stops());
+    /// Returns the held stops and limits that a valid order ends, among the orders that `is_counted` selects.
+    pub fn list_ended_orders(&self, is_counted: impl Fn(&Entry) -> bool) -> BTreeSet<OrderId> {
         let mut ended_ids = self.list_outdated_stops(&is_counted);
-        ended_ids.extend(named_ids.filter(|id| stop_ids.contains(id)));
+        for release in (self.iterate_valid_releases()).filter(|release| is_counted(release)) {
+            ended_ids.extend(release.order.get_named_orders().iter().filter(|id| {
+                (self.entries.get(id)).is_some_and(|named| release.order.can_release(&named.order))
+            }));
+        }
         ended_ids
     }
 

@@ -1,5 +1,6 @@
 //! What a node's orders amount to.
 
+use super::limit::HeldLimit;
 use super::order::OrderId;
 use super::register::Register;
 use nexbridge_types::keys::SignerKey;
@@ -26,6 +27,7 @@ pub struct StopSummary {
     pub stops: Vec<HeldStop>,
     /// Of the release with `state.sequence`.
     pub release_key: Option<SignerKey>,
+    pub limits: Vec<HeldLimit>,
 }
 
 impl StopSummary {
@@ -35,8 +37,8 @@ impl StopSummary {
 
     /// Returns the summary of `register`, in which the stops that `self` lacks arrived at `now`.
     pub(super) fn derive_next(&self, now: Instant, register: &Register) -> Self {
-        let released_ids = register.list_ended_stops(|_| true);
-        let ended_ids = register.list_ended_stops(|entry| entry.is_certified(&register.keyring));
+        let released_ids = register.list_ended_orders(|_| true);
+        let ended_ids = register.list_ended_orders(|entry| entry.is_certified(&register.keyring));
         let mut stops = Vec::new();
         for (&id, entry) in register
             .iterate_stops()
@@ -58,13 +60,15 @@ impl StopSummary {
         }
         stops.sort_by_key(|stop| stop.accepted_at);
         let releases = register.iterate_valid_releases().map(|entry| &entry.order);
-        let release = releases.max_by_key(|order| order.get_sequence());
+        let release = (releases.filter(|order| order.get_sequence().is_some()))
+            .max_by_key(|order| order.get_sequence());
         Self {
             state: StopState {
-                sequence: release.map_or(0, |order| order.get_sequence()),
+                sequence: release.and_then(|order| order.get_sequence()).unwrap_or(0),
                 is_stopped: stops.iter().any(|stop| !stop.is_released),
             },
             stops,
+            limits: register.list_limits(),
             release_key: release.map(|order| order.get_operator_key()),
         }
     }

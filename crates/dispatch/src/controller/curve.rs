@@ -23,6 +23,10 @@ const SENSOR_TEST_SHARE: f64 = 0.05;
 impl Controller {
     /// Describes the curve of the newest offer.
     pub fn get_curve_motion(&self) -> CurveMotion {
+        // No plan may change a curve whose flow is declared.
+        if self.circulation.has_cap() {
+            return CurveMotion::Restarted;
+        }
         let Some(goal) = self.tracker.get_goal_curve() else {
             return CurveMotion::Restarted;
         };
@@ -97,7 +101,9 @@ impl Controller {
             }
             let test_power =
                 f64::from(self.device.is_level_suspect()) * SENSOR_TEST_SHARE * range.lowest;
-            curve.map(|power| range.clamp(power + test_power))
+            let mut curve = curve.map(|power| range.clamp(power + test_power));
+            (self.circulation).shape_desired_curve(&mut curve, input);
+            curve
         };
         // A connected site keeps its center, which is its priority when a large command makes power scarce.
         let lease = self.get_counted_lease(now);
@@ -210,6 +216,7 @@ impl Controller {
                 .build_curve(now, self.assigned)
                 .map(|power| limits.clamp(power));
         }
+        self.circulation.limit_curve(&mut self.curve, range);
     }
 }
 

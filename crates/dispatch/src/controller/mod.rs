@@ -9,6 +9,7 @@ mod write;
 pub use status::StatusNoise;
 
 use crate::balance::Balancer;
+use crate::circulation::{CapShare, CirculationLimiter};
 use crate::device::Device;
 use crate::disclosure::{MIN_PROTECTED_SITE_COUNT, compute_hidden_distance};
 use crate::lease::Lease;
@@ -33,6 +34,7 @@ const DRAIN_SETTLING_TIME: Duration = Duration::from_secs(3);
 pub struct Controller {
     device: Device,
     balancer: Balancer,
+    circulation: CirculationLimiter,
     tracker: CurveTracker,
     schedule: Schedule,
     mean: MeanEstimate,
@@ -87,6 +89,7 @@ impl Controller {
         Self {
             device: Device::new(nameplate),
             balancer: Balancer::default(),
+            circulation: CirculationLimiter::default(),
             tracker: CurveTracker::default(),
             schedule: Schedule::default(),
             mean: MeanEstimate::default(),
@@ -161,6 +164,18 @@ impl Controller {
     /// any, every part of the fleet delivers between zero and the command, and only its split balances.
     pub fn allow_counterflow(&mut self, is_allowed: bool) {
         self.allows_counterflow = is_allowed;
+    }
+
+    /// Takes the site's share of a cap on circulating power, before each offer.
+    pub fn set_cap_share(&mut self, share: Option<CapShare>) {
+        if self.circulation.set_share(share, &self.device) {
+            self.tracker.repeat_start_ramp();
+        }
+    }
+
+    /// Completes the offer for an epoch with [`crate::Topic::CIRCULATION`].
+    pub fn write_circulation_lanes(&mut self, now: Instant, offer: &mut Offer, unit: LaneUnit) {
+        (self.circulation).write_topic_lanes(now, offer, unit, &self.schedule, &self.device);
     }
 
     /// Takes the time by which the site hears its leases after their start, which slows the change of its offers.
@@ -334,6 +349,7 @@ impl Controller {
                 if totals.is_some() {
                     input.distance -= hidden_distance;
                 }
+                (self.circulation).update_demand(&input, is_suspect);
                 write_balance_lanes(&mut lanes, unit, claimed_level - hidden_distance, &input);
                 lanes[UNBALANCED_COUNT_LANE] |= i32::from(is_suspect);
                 if !has_claim {
@@ -352,7 +368,11 @@ impl Controller {
             self.record_activity(now);
         }
         self.offered_at = now;
-        let offer = Offer { lanes };
+        let mut offer = Offer {
+            lanes,
+            envelope: None,
+        };
+        (self.circulation).declare_flow(now, &mut offer, unit, &self.device);
         let withheld = self.compute_withheld_power(now, command);
         // Many sites may leave service at once, each with an insignificant power.
         let is_leaving_service = self.is_in_service(now) && !offer.is_in_service();

@@ -58,6 +58,7 @@ impl Controller {
     }
 
     pub fn handle_status_totals(&mut self, totals: &FleetTotals) {
+        self.circulation.handle_totals(totals);
         let Some(period) = totals.topic.get_sustained_period() else {
             return;
         };

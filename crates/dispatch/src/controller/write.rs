@@ -31,6 +31,9 @@ impl Controller {
         if is_renewal_due || has_new_command || self.is_worth_a_write(assigned) {
             self.assigned = assigned;
         }
+        let range = (self.circulation).compute_write_range(now, &self.schedule, command);
+        self.assigned = Power(range.clamp(self.assigned.0 as f64) as i64);
+        self.device.permitted_range = range;
         if self.assigned != Power::ZERO {
             self.record_activity(now);
         }

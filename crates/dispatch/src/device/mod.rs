@@ -79,6 +79,8 @@ pub struct Device {
     /// `None` unless commissioning found a ramp limit.
     ramp: Option<RampModel>,
     pub(crate) meter: MeterAligner,
+    /// The powers that a write may ask for under a cap, with its overdrive or its probe.
+    pub(crate) permitted_range: PowerRange,
     /// The power by which an offer may be rounded.
     offer_unit: f64,
     written: Write,
@@ -114,6 +116,7 @@ impl Device {
             shaper: None,
             ramp: None,
             meter: MeterAligner::new(None),
+            permitted_range: PowerRange::UNBOUNDED,
             offer_unit: 1.0,
             written: Write::default(),
             write_intervals: VecDeque::new(),
@@ -365,6 +368,7 @@ impl Device {
                     .map_or(0.0, |(_, reading)| reading.power.0 as f64),
             );
         }
+        let limits = limits.clamp_range(self.compute_permitted_setpoints());
         let steady = limits.clamp(if self.is_drained {
             self.estimator.invert_power(0.0)
         } else {
@@ -397,6 +401,15 @@ impl Device {
             extra: setpoint.0 as f64 - steady,
         };
         Some(setpoint)
+    }
+
+    /// A battery that has briefly ignored its setpoints can leave a wrong gain, so the commissioned one binds too.
+    fn compute_permitted_setpoints(&self) -> PowerRange {
+        let range = self.permitted_range;
+        let learned = range.map(|power| self.estimator.invert_power(power));
+        self.profile.map_or(learned, |profile| {
+            learned.clamp_range(range.map(|power| (power - profile.offset_w) / profile.gain))
+        })
     }
 
     fn start_step(&mut self, now: Instant, setpoint: f64, limits: PowerRange) {

@@ -8,8 +8,8 @@ use axum::Json;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header;
 use nexbridge_api::{
-    Acknowledgement, ErrorResponse, Refusal, RefusalCode, ReleaseRequest, SetpointRequest,
-    StopRequest, get_variant_name,
+    Acknowledgement, ErrorResponse, LimitReleaseRequest, LimitRequest, Refusal, RefusalCode,
+    ReleaseRequest, SetpointRequest, StopRequest, get_variant_name,
 };
 use nexbridge_commands::{AcceptedOrder, UnconfirmedOrder};
 use nexbridge_types::FleetParameters;
@@ -36,8 +36,8 @@ pub(super) struct RecentCommands(VecDeque<CommandRecord>);
 impl RecentCommands {
     /// Returns whether `command` is new, or has another outcome than the one that it repeats or renews.
     fn insert_command(&mut self, command: &CommandRecord) -> bool {
-        // The sequence of a stop is any number, so it shows no repetition.
-        if command.power_w.is_none() {
+        // The sequence of a stop or a limit is any number, so it shows no repetition.
+        if command.kind != "setpoint" {
             return true;
         }
         let index = self.0.iter().position(|recent| {
@@ -177,6 +177,48 @@ pub(super) async fn submit_release(
     Ok(Json(forward_order(state, order, source).await?))
 }
 
+/// Submit a signed limit
+///
+/// It holds until its end or its release, beside any other limits, and the lowest binds. The status's `limits` tell
+/// when it binds at every site.
+#[utoipa::path(post, path = "/v1/limits", request_body = LimitRequest, responses(
+    (status = 200, description = "Accepted. With holds_command, also stored and confirmed by the mesh", body = Acknowledgement),
+    (status = 400, description = "Malformed, larger than 4,096 bytes, or out of range", body = Refusal),
+    (status = 403, description = "Not signed by one of the fleet's operator keys", body = Refusal),
+    (status = 408, description = "The body took more than 5 s", body = Refusal),
+    (status = 409, description = "Its end has passed, or the gateway holds 256 limits", body = Refusal),
+    (status = 503, description = "The node is overloaded or stopping", body = Refusal),
+))]
+pub(super) async fn submit_limit(
+    State(state): SharedState,
+    request: Request,
+) -> Result<Json<Acknowledgement>, ErrorResponse> {
+    let source = describe_source(&request);
+    let request = read_json(request, MAX_BODY_LENGTH).await?;
+    let order = VerifiedOrder::from_limit(request, &get_parameters(&state))?;
+    Ok(Json(forward_order(state, order, source).await?))
+}
+
+/// Submit a signed release of limits
+///
+/// It ends the limits that it names. To raise a limit, submit the higher one first.
+#[utoipa::path(post, path = "/v1/limits/release", request_body = LimitReleaseRequest, responses(
+    (status = 200, description = "Accepted. With holds_command, also stored and confirmed by the mesh", body = Acknowledgement),
+    (status = 400, description = "Malformed, larger than 16,384 bytes, or without a limit", body = Refusal),
+    (status = 403, description = "Not signed by one of the fleet's operator keys", body = Refusal),
+    (status = 408, description = "The body took more than 5 s", body = Refusal),
+    (status = 503, description = "The node is overloaded or stopping", body = Refusal),
+))]
+pub(super) async fn submit_limit_release(
+    State(state): SharedState,
+    request: Request,
+) -> Result<Json<Acknowledgement>, ErrorResponse> {
+    let source = describe_source(&request);
+    let request = read_json(request, MAX_RELEASE_BODY_LENGTH).await?;
+    let order = VerifiedOrder::from_limit_release(request, &get_parameters(&state))?;
+    Ok(Json(forward_order(state, order, source).await?))
+}
+
 async fn forward_order(
     state: Arc<GatewayState>,
     order: VerifiedOrder,
@@ -193,7 +235,7 @@ async fn execute_order(
     source: String,
 ) -> Result<Acknowledgement, Refusal> {
     let (sequence, operator_key) = (order.get_sequence(), order.get_operator_key());
-    let kind = if order.is_stop() { "stop" } else { "release" };
+    let (kind, power) = order.describe_order();
     let submission = state.run_on_node(move |state, node, now| {
         let (wall_time, mut view) = (state.read_wall_clock(), state.lock_view());
         (state.stop)
@@ -209,15 +251,21 @@ async fn execute_order(
         }
         Err(refusal) => Err(refusal),
     };
-    let record = CommandRecord {
+    let mut record = CommandRecord {
         time_ms: 0,
         sequence,
         kind,
-        power_w: None,
+        power_w: power.map(|power| power.0),
         operator_key: operator_key.0,
         source,
         outcome: describe_outcome(&outcome),
     };
+    // A limit is delivered only once it binds, which an event records.
+    if power.is_some()
+        && (outcome.as_ref()).is_ok_and(|acknowledgement| acknowledgement.holds_command)
+    {
+        record.outcome = "confirmed".into();
+    }
     log_command(&state, record);
     outcome
 }

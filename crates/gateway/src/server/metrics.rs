@@ -1,6 +1,6 @@
 //! Prometheus metrics. Gauges of measured figures are absent until the first round has finished.
 
-use nexbridge_api::{BalancingState, RefusalCode, Severity, Status, get_variant_name};
+use nexbridge_api::{BalancingState, LimitState, RefusalCode, Severity, Status, get_variant_name};
 use nexbridge_protocol::Counters;
 use prometheus::{
     Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGaugeVec, Opts, Registry,
@@ -106,6 +106,8 @@ fn list_gauges(
     let from_energy =
         |energy_wh: Option<i64>| energy_wh.map(|energy_wh| energy_wh as f64 * JOULES_PER_WATT_HOUR);
     let settlement = &status.settlement;
+    let undelivered_limits =
+        (status.limits.iter()).filter(|held| held.applies() && held.state != LimitState::Delivered);
     let count_alarms = |severity| {
         let alarms = status.alarms.iter();
         Some(alarms.filter(|alarm| alarm.severity == severity).count() as f64)
@@ -210,6 +212,16 @@ fn list_gauges(
             "circulating_power_watts",
             "Power that flows from some sites into others",
             from_power(status.circulating_w),
+        ),
+        (
+            "circulating_limit_watts",
+            "The cap on circulating power; absent without one",
+            from_power(status.circulating_limit_w),
+        ),
+        (
+            "undelivered_limits",
+            "Limits that apply and are not known to bind at every site",
+            Some(undelivered_limits.count() as f64),
         ),
         (
             "uncontrolled_power_watts",
@@ -328,8 +340,13 @@ fn list_gauges(
         ),
         (
             "balancing_limited_by_power",
-            "1 while sites are outside the balance band",
+            "1 while sites are outside the balance band, and no cap holds them back",
             from_flag(status.balancing == BalancingState::LimitedByPower),
+        ),
+        (
+            "balancing_limited_by_cap",
+            "1 while the cap on circulating power holds back the balancing",
+            from_flag(status.balancing == BalancingState::LimitedByCap),
         ),
         (
             "manifest_revision",

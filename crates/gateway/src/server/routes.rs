@@ -38,6 +38,8 @@ pub(super) type SharedState = State<Arc<GatewayState>>;
         commands::submit_setpoint,
         commands::submit_stop,
         commands::submit_release,
+        commands::submit_limit,
+        commands::submit_limit_release,
         get_status,
         get_outages,
         get_releases,
@@ -67,6 +69,8 @@ pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Ro
         .route("/v1/setpoints", post(commands::submit_setpoint))
         .route("/v1/stop", post(commands::submit_stop))
         .route("/v1/stop/release", post(commands::submit_release))
+        .route("/v1/limits", post(commands::submit_limit))
+        .route("/v1/limits/release", post(commands::submit_limit_release))
         .route("/v1/status", get(get_status))
         .route("/v1/outages", get(get_outages))
         .route("/v1/mesh", get(get_mesh))

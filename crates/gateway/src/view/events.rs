@@ -1,5 +1,6 @@
 //! Turns changes of the status into events.
 
+use super::limits::LimitLog;
 use super::shortfall::{MeasuredCommand, ShortfallTimer, Tolerance};
 use super::shortfall_log::ShortfallLog;
 use nexbridge_api::quantity::{format_quantity, format_time};
@@ -35,6 +36,7 @@ pub(super) struct EventDetector {
     absent_gateways: BTreeMap<String, Absence>,
     pub shortfall: ShortfallTimer,
     shortfall_log: ShortfallLog,
+    limit_log: LimitLog,
     /// The time of the newest status.
     time: FleetTime,
     pending_events: Vec<Event>,
@@ -50,6 +52,9 @@ impl EventDetector {
     ) -> Vec<Event> {
         self.time = FleetTime(status.fleet_time_ms);
         self.detect_revision(status);
+        for (kind, message) in self.limit_log.add_status(now, status) {
+            self.add_event(kind, message);
+        }
         if status.is_fresh {
             if replace_value(&mut self.is_stale, false) {
                 self.add_event(EventKind::FiguresFresh, "Figures are fresh again");

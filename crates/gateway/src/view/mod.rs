@@ -5,6 +5,7 @@ mod coarse_power;
 mod commands;
 mod events;
 mod integrity;
+mod limits;
 pub(crate) mod mesh;
 mod ratio_shares;
 mod releases;
@@ -79,6 +80,7 @@ pub struct FleetView {
     /// The newest setpoint and its expiry, unless a stop or a release voids it.
     setpoint: Option<(Setpoint, Instant)>,
     stops: Arc<StopSummary>,
+    limits: limits::LimitTracker,
     /// Whether most sites have used the time of `clock`.
     is_time_established: bool,
     timeline: CommandTimeline,
@@ -108,6 +110,7 @@ impl FleetView {
             sustainable_powers: Default::default(),
             setpoint: None,
             stops: Arc::default(),
+            limits: Default::default(),
             is_time_established: false,
             timeline: CommandTimeline::default(),
             admission: Admission::new(watermark, now),
@@ -161,6 +164,7 @@ impl FleetView {
         }
         match (event, &mut self.round) {
             (&(ServiceEvent::Round(report) | ServiceEvent::Total(report)), _) => {
+                self.track_limits(now, &report, matches!(event, ServiceEvent::Round(_)));
                 self.handle_round(now, report)
             }
             (ServiceEvent::RoundExpired, Some(round)) => {

@@ -5,13 +5,17 @@
 
 use super::FleetView;
 use nexbridge_api::{
-    Acknowledgement, Refusal, RefusalCode, ReleaseRequest, SetpointRequest, StopRequest,
+    Acknowledgement, LimitReleaseRequest, LimitRequest, Refusal, RefusalCode, ReleaseRequest,
+    SetpointRequest, StopRequest,
 };
-use nexbridge_commands::{AcceptedOrder, MAX_STOP_COUNT, Release, StopOrder, StopService};
+use nexbridge_commands::{
+    AcceptedOrder, LimitOrder, LimitRelease, MAX_LIMIT_COUNT, MAX_STOP_COUNT, OrderId, Release,
+    StopOrder, StopService,
+};
 use nexbridge_protocol::Node;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
-use nexbridge_types::{FleetParameters, FleetTime, Instant, Setpoint, Signed};
+use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, Setpoint, Signed};
 use std::time::Duration;
 
 /// How long the answer to a setpoint waits for a gateway majority. It leaves 1 s of the client's timeout to
@@ -68,6 +72,8 @@ impl VerifiedSetpoint {
 enum SignedOrder {
     Stop(Signed<StopOrder>),
     Release(Signed<Release>),
+    Limit(Signed<LimitOrder>),
+    LimitRelease(Signed<LimitRelease>),
 }
 
 pub struct VerifiedOrder(SignedOrder);
@@ -109,14 +115,49 @@ impl VerifiedOrder {
         Ok(Self(SignedOrder::Release(signed)))
     }
 
-    pub fn is_stop(&self) -> bool {
-        matches!(self.0, SignedOrder::Stop(_))
+    pub fn from_limit(
+        request: LimitRequest,
+        parameters: &FleetParameters,
+    ) -> Result<Self, Refusal> {
+        let signed = Signed::<LimitOrder>::from(request);
+        let order = &signed.value;
+        order.check_ranges()?;
+        verify_command(parameters, &signed, order.fleet_id, order.operator_key)?;
+        Ok(Self(SignedOrder::Limit(signed)))
+    }
+
+    pub fn from_limit_release(
+        request: LimitReleaseRequest,
+        parameters: &FleetParameters,
+    ) -> Result<Self, Refusal> {
+        let limit_count = request.limit_ids.len();
+        if !(1..=MAX_LIMIT_COUNT).contains(&limit_count) {
+            let message =
+                format!("limit_ids has {limit_count} items, expected 1 to {MAX_LIMIT_COUNT}");
+            return Err(Refusal::new(RefusalCode::InvalidRequest, message));
+        }
+        let signed = Signed::<LimitRelease>::from(request);
+        let release = &signed.value;
+        verify_command(parameters, &signed, release.fleet_id, release.operator_key)?;
+        Ok(Self(SignedOrder::LimitRelease(signed)))
+    }
+
+    /// Returns its kind in the command log, and the power of a limit.
+    pub fn describe_order(&self) -> (&'static str, Option<Power>) {
+        match &self.0 {
+            SignedOrder::Stop(_) => ("stop", None),
+            SignedOrder::Release(_) => ("release", None),
+            SignedOrder::Limit(order) => ("limit", Some(order.value.limit.power)),
+            SignedOrder::LimitRelease(_) => ("limit_release", None),
+        }
     }
 
     pub fn get_sequence(&self) -> u64 {
         match &self.0 {
             SignedOrder::Stop(stop) => stop.value.sequence,
             SignedOrder::Release(release) => release.value.sequence,
+            SignedOrder::Limit(order) => order.value.nonce,
+            SignedOrder::LimitRelease(release) => OrderId::from_order(&release.value).to_number(),
         }
     }
 
@@ -124,6 +165,8 @@ impl VerifiedOrder {
         match &self.0 {
             SignedOrder::Stop(stop) => stop.value.operator_key,
             SignedOrder::Release(release) => release.value.operator_key,
+            SignedOrder::Limit(order) => order.value.operator_key,
+            SignedOrder::LimitRelease(release) => release.value.operator_key,
         }
     }
 }
@@ -170,6 +213,11 @@ impl FleetView {
             }
             SignedOrder::Release(release) => (context.check_release(&release.value))
                 .map(|()| AcceptedOrder::Release(service.submit_release(now, release))),
+            SignedOrder::Limit(order) => (context.check_limit(&order.value))
+                .map(|()| AcceptedOrder::Limit(service.submit_limit(now, context.time, order))),
+            SignedOrder::LimitRelease(release) => Ok(AcceptedOrder::LimitRelease(
+                service.submit_limit_release(now, release),
+            )),
         };
         let order = outcome.map_err(|refusal| context.complete_refusal(refusal))?;
         let acknowledgement = context.build_acknowledgement(sequence, self.parameters.gateways);

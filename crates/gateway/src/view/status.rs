@@ -45,6 +45,7 @@ impl FleetView {
             is_key_removed: !self.parameters.operator_keys.contains(&stop.operator_key),
             is_released: stop.is_released,
         };
+        let limits = self.list_limits(now);
         let progress = &self.settlement;
         let counted_site_count = progress.counted_site_count.min(self.parameters.site_count);
         let unsaved_site_count =
@@ -68,6 +69,9 @@ impl FleetView {
             has_fleet_time: self.has_fleet_time(now),
             stop: self.stops.find_newest_stop().map(describe_stop),
             stops: self.stops.stops.iter().map(describe_stop).collect(),
+            circulating_limit_w: (limits.iter().find(|held| held.applies()))
+                .map(|held| held.limit.power_w),
+            limits,
             setpoint: setpoint.map(|(setpoint, expires_at)| ActiveSetpoint {
                 sequence: setpoint.sequence,
                 expires_in_ms: (*expires_at - now).as_millis() as u64,
@@ -112,6 +116,11 @@ impl FleetView {
             balancing: match fresh_report.filter(|report| report.in_service_capacity.0 > 0) {
                 None => BalancingState::Unknown,
                 Some(_) if self.setpoint.is_none() => BalancingState::Idle,
+                Some(report)
+                    if report.unbalanced_site_count > 0 && self.is_balancing_capped(report) =>
+                {
+                    BalancingState::LimitedByCap
+                }
                 Some(report) if report.unbalanced_site_count > 0 => BalancingState::LimitedByPower,
                 Some(_) if self.round.as_ref().is_some_and(Round::has_mean_level) => {
                     BalancingState::Balanced

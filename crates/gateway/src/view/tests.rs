@@ -1,4 +1,5 @@
 mod events;
+mod limits;
 mod outages;
 mod shortfall;
 mod sustainable;
@@ -313,6 +314,7 @@ pub(super) fn build_stops(stopped_at_ms: Option<u64>, sequence: u64) -> Arc<Stop
         is_released: false,
     };
     Arc::new(StopSummary {
+        limits: Vec::new(),
         state: nexbridge_types::StopState {
             sequence,
             is_stopped: stopped_at_ms.is_some(),

@@ -73,6 +73,7 @@ impl Node {
                             self.rounds.published_revision = Some(revision)
                         }
                         ServiceOutput::HoldPower(is_held) => self.command.is_power_held = is_held,
+                        ServiceOutput::ApplyLimits(limits) => self.command.limits = limits,
                         ServiceOutput::ApplyStop(state) => self.command.handle_stop(now, state),
                     }
                 }

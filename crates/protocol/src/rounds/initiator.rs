@@ -10,6 +10,7 @@ use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
 use crate::wire::lanes::{Gathered, Layout};
 use nexbridge_dispatch::{LaneUnit, Topic};
 use nexbridge_types::battery::REVERT_TIMEOUT;
+use nexbridge_types::limit::LimitKind;
 use nexbridge_types::{FleetParameters, GatewaySet, Instant, RoundReport};
 use std::time::Duration;
 
@@ -44,9 +45,11 @@ impl Rounds {
         let stop = context.command.flood.stop;
         // Under bursts of loss, silence means nothing.
         let is_silence_suspect = !(context.get_link_sets)().has_loss_bursts;
+        let circulation_cap = (context.command.limits)
+            .find_lowest(LimitKind::Circulating, self.get_trusted_time(now));
         let mut statement = Statement {
             layout: Layout::from_level(parameters.get_active_level()),
-            topic: Topic::select_for_epoch(id.sequence),
+            topic: Topic::select_for_epoch(id.sequence, circulation_cap.is_some()),
             initiator: self.id,
             unit_exponent: LaneUnit::from_parameters(parameters).exponent,
             time,
@@ -67,6 +70,7 @@ impl Rounds {
             base_period: parameters.get_epoch_period().into(),
             held_commands: self.issuer.list_held_commands(now).map(Into::into),
             basis: Basis::None,
+            circulation_cap,
         };
         let timing = statement.get_timing(parameters);
         let links = (context.list_link_activities)();
@@ -259,6 +263,7 @@ impl Rounds {
                 gateways: result.gateways,
                 holds_command: finished.has_quorum,
                 commanded_power,
+                circulation_cap: statement.circulation_cap,
                 ..result.totals.build_report(target.unwrap_or_default())
             };
             let kind = (self.issuer).handle_total(

@@ -257,6 +257,7 @@ impl Rounds {
             initiator: Some(initiator),
             is_manifest_current: initiator.is_gateway()
                 && epoch.announcement.statement.manifest_revision <= context.parameters.revision,
+            circulation_cap: epoch.announcement.statement.circulation_cap,
             parent: parent_index.map(|index| context.peers[index]),
             curve_source: result.source,
             ..RoundReport::default()

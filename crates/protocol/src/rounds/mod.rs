@@ -17,6 +17,7 @@ mod losses;
 mod open_epoch;
 mod open_epochs;
 mod probes;
+mod shares;
 mod sum_history;
 mod terms;
 #[cfg(test)]
@@ -92,6 +93,7 @@ pub struct Rounds {
     pending_leases: VecDeque<PendingLease>,
     heard_lease: Option<HeardLease>,
     lateness: LatenessDetector,
+    shares: shares::ShareWindow,
     /// The newest epoch whose lease the node has taken without joining it.
     takeover_id: Option<EpochId>,
     /// This site's term of the membership digest. It changes whenever the site has dropped its leases.
@@ -129,6 +131,7 @@ impl Rounds {
             pending_leases: VecDeque::new(),
             heard_lease: None,
             lateness: LatenessDetector::default(),
+            shares: Default::default(),
             takeover_id: None,
             membership_tag: None,
             counted_digests: VecDeque::new(),
@@ -409,6 +412,7 @@ impl Rounds {
             controller.set_ramp_delay(self.lateness.get_ramp_delay());
         }
         self.ratio.handle_epoch_start(context, id);
+        self.update_cap_share(context, id, statement, started_at);
         let offer = context
             .command
             .build_offer(now, statement.topic, request, parameters);

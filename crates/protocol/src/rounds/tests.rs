@@ -91,6 +91,7 @@ impl Site {
             holds: Default::default(),
         };
         let statement = Statement {
+            circulation_cap: None,
             layout: Layout::from_level(Level::FIRST),
             topic: Topic::NONE,
             manifest_revision: 1,

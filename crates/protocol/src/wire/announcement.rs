@@ -10,7 +10,7 @@ use nexbridge_dispatch::{FleetTotals, INSTANT_MARGIN, LANE_COUNT, LaneUnit, Leas
 use nexbridge_types::service::TotalsSource;
 use nexbridge_types::signed::{Signature, is_valid_signature, sign_bytes};
 use nexbridge_types::{
-    Encoded, FleetParameters, FleetTime, GatewaySet, Instant, NodeId, SecretKey,
+    Encoded, FleetParameters, FleetTime, GatewaySet, Instant, NodeId, Power, SecretKey,
 };
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -121,6 +121,8 @@ pub struct Statement {
     /// The epoch sums the power that its basis assigns to the omitted sites at these two commands.
     pub held_commands: [CoarsePower; 2],
     pub basis: Basis,
+    /// The lowest limit on circulating power that applies at the initiator. Only a gateway's counts.
+    pub circulation_cap: Option<Power>,
 }
 
 /// What a node needs in order to join an epoch.

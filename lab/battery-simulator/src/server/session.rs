@@ -217,11 +217,13 @@ impl<'a> Session<'a> {
                 PowerRow {
                     time_s: 0.0,
                     total_power_w: 0.0,
+                    gross_power_w: None,
                 },
             );
             for (row, sample) in power_rows.iter_mut().zip(samples) {
                 row.time_s = schedule.get_time_s(sample.time);
                 row.total_power_w += sample.total_power.0 as f64;
+                *row.gross_power_w.get_or_insert(0.0) += sample.gross_power.0 as f64;
             }
             battery_rows.extend(rows);
         }

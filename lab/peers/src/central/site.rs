@@ -89,6 +89,7 @@ impl SiteState {
         };
         let offer = Offer {
             lanes: report.lanes,
+            envelope: None,
         };
         let lease = Lease::new(now, TIMING, totals, offer).with_start(now, true);
         self.controller.handle_lease(now, lease);

@@ -64,6 +64,7 @@ const ESTIMATORS: [Estimator; 10] = {
                 &visit.stored_steps[..],
                 &visit.power_shares,
                 &[visit.time_to_band, visit.held_share],
+                &list_cap_features(visit, visit.cap_steps[3])[1..],
             ]
             .concat()
         }),
@@ -76,6 +77,35 @@ const CONTROL: Estimator = Estimator {
     time_index: 1,
     list_features: |visit| list_held_features(visit, visit.leaked_held_share),
 };
+
+/// Only a fleet with a cap has these totals.
+const CAP_ESTIMATOR: Estimator = Estimator {
+    name: "flows and demands of a cap",
+    time_index: 1,
+    list_features: |visit| list_cap_features(visit, visit.cap_steps[3]),
+};
+
+const CAP_CONTROL: Estimator = Estimator {
+    name: "control: a demand that leaks",
+    time_index: 1,
+    list_features: |visit| list_cap_features(visit, visit.leaked_energy_step),
+};
+
+/// The quotient compares the energy with the demand that follows from it.
+fn list_cap_features(visit: &Visit, energy_step: f64) -> Vec<f64> {
+    let [flow_step, demand_step, room_step, _] = visit.cap_steps;
+    let quotient = energy_step / demand_step.max(0.01);
+    [
+        1.0,
+        flow_step,
+        demand_step,
+        room_step,
+        energy_step,
+        quotient,
+    ]
+    .map(|value| visit.direction * value)
+    .into()
+}
 
 /// The differences compare the hold with the site's steps in the curve and in the metered power.
 fn list_held_features(visit: &Visit, held_share: f64) -> Vec<f64> {
@@ -159,7 +189,7 @@ pub struct OutlierReport {
 
 impl OutlierReport {
     /// Simulates `visit_count` visits on the rayon thread pool.
-    pub fn measure(visit_count: usize, seed: u64) -> Result<Self> {
+    pub fn measure(visit_count: usize, is_capped: bool, seed: u64) -> Result<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let starts = (0..visit_count).step_by(VISITS_PER_FLEET);
         let jobs = Vec::from_iter(
@@ -167,7 +197,7 @@ impl OutlierReport {
         );
         let fleets = jobs
             .into_par_iter()
-            .map(|(count, seed)| observe_visits(FLEET_SITE_COUNT, count, seed));
+            .map(|(count, seed)| observe_visits(FLEET_SITE_COUNT, count, is_capped, seed));
         let visits = fleets.collect::<Result<Vec<_>>>()?.concat();
         ensure!(
             2 * visits.len() > visit_count.max(2 * FOLD_COUNT),
@@ -176,11 +206,10 @@ impl OutlierReport {
         );
         Ok(Self {
             visit_count: visits.len(),
-            estimators: ESTIMATORS
-                .iter()
+            estimators: (ESTIMATORS.iter().chain(is_capped.then_some(&CAP_ESTIMATOR)))
                 .map(|estimator| estimator.measure_errors(&visits))
                 .collect(),
-            control: CONTROL.measure_errors(&visits),
+            control: if is_capped { CAP_CONTROL } else { CONTROL }.measure_errors(&visits),
             limit_error_w: compute_rms(visits.iter().map(|visit| visit.limit_error_w)),
         })
     }

@@ -3,11 +3,12 @@
 
 use crate::observer::STORED_ENERGY_LANE;
 use anyhow::Result;
-use nexbridge_dispatch::{FleetTotals, STATUS_LANES};
+use nexbridge_dispatch::{CIRCULATION_LANES, FleetTotals, STATUS_LANES, Topic};
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::Frame;
 use nexbridge_scenario::{
-    Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, Settings, generate_scenario,
+    Fault, FaultAction, GeneratorOptions, LimitRow, Scenario, SetpointPattern, Settings,
+    generate_scenario,
 };
 use nexbridge_simulator::{CaptureKind, Simulation, SimulationOptions};
 use nexbridge_types::service::SustainedPeriod;
@@ -20,6 +21,10 @@ const VISIT_PERIOD_S: f64 = 30.0;
 /// Within each period, when the site starts and when it is killed.
 const JOIN_TIME_S: f64 = 8.0;
 const LEAVE_TIME_S: f64 = 24.0;
+/// Under a cap it stays this much longer, until it has had its share for some seconds.
+const SHARE_TIME_S: f64 = 12.0;
+/// One is below most sites' ratings, and the other above all.
+const CAPS: [Power; 2] = [Power(400_000), Power(20_000_000)];
 const MAX_DISTANCE_PERCENT: f64 = 30.0;
 const CENTER_KNOT_LANE: usize = 3;
 const TIME_TO_BAND_LANE: usize = 13;
@@ -48,6 +53,11 @@ pub struct Visit {
     /// The steps of `STATUS_LANES` in that period when the site leaves, as shares of its rating. Unlike those of its
     /// arrival, they depend on the earlier totals.
     pub status_steps: [f64; STATUS_LANES.len()],
+    /// Under a cap, the steps of `CIRCULATION_LANES` from before its arrival to before it leaves, in W or Wh per Wh of
+    /// its capacity. The steps of each pair are summed.
+    pub cap_steps: [f64; 4],
+    /// The last of those, if it had the energy that the site hides too.
+    pub leaked_energy_step: f64,
     /// The error of the step of available power, as an estimate of the site's limit.
     pub limit_error_w: f64,
 }
@@ -55,7 +65,7 @@ pub struct Visit {
 /// One result, with the fleet time at which its epoch started.
 struct Sample {
     time_s: f64,
-    period: SustainedPeriod,
+    period: Option<SustainedPeriod>,
     totals: FleetTotals,
     report: RoundReport,
     /// The sum of the holds of its first lease.
@@ -128,7 +138,7 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
     } else {
         SustainedPeriod::Discharge60Minutes
     };
-    let has_period = |sample: &&Sample| sample.period == period;
+    let has_period = |sample: &&Sample| sample.period == Some(period);
     let sustainable_wh = measure_step(
         present.iter().copied().find(has_period)?,
         &Vec::from_iter(before.iter().copied().filter(has_period)),
@@ -144,6 +154,17 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
         });
         -step.unwrap_or(0.0) / rating_w
     });
+    let lane_steps = CIRCULATION_LANES.map(|lane| {
+        let [first, last] = [&before, &present].map(|samples| {
+            let sample = samples
+                .iter()
+                .rfind(|sample| sample.totals.topic == Topic::CIRCULATION);
+            sample.map_or(0.0, |sample| sample.decode_lane(lane))
+        });
+        (last - first) / capacity_wh
+    });
+    let cap_steps = std::array::from_fn(|index| lane_steps.iter().skip(2 * index).take(2).sum());
+    let hidden_distance = distances[1] - (100.0 * leave_step_wh / capacity_wh - mean_percent);
     let headroom_percent = 50.0 - direction * (mean_percent - 50.0);
     Some(Visit {
         capacity_wh: nameplate.capacity.0,
@@ -169,23 +190,36 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
             0.0
         },
         status_steps,
+        cap_steps,
+        leaked_energy_step: cap_steps[3] + direction * hidden_distance / 100.0,
         limit_error_w: measure_change(&|sample| sample.report.available_discharge.0 as f64)
             - rating_w,
     })
+}
+
+/// Returns the time between two visits, and the times within it at which a site starts and is killed.
+fn get_visit_times_s(is_capped: bool) -> (f64, [f64; 2]) {
+    let delay_s = f64::from(is_capped) * SHARE_TIME_S;
+    (
+        VISIT_PERIOD_S + delay_s,
+        [JOIN_TIME_S, LEAVE_TIME_S + delay_s],
+    )
 }
 
 /// The last sites of the scenario are the visitors. A constant command favors the observer.
 fn build_scenario(
     resident_count: usize,
     visit_count: usize,
+    is_capped: bool,
     rng: &mut impl Rng,
 ) -> Result<Scenario> {
+    let (period_s, times_s) = get_visit_times_s(is_capped);
     let mean_percent = rng.random_range(40.0..60.0);
     let mut scenario = generate_scenario(&GeneratorOptions {
         site_count: resident_count + visit_count,
         seed: rng.random(),
         settings: Settings {
-            duration_s: VISIT_PERIOD_S * (visit_count + 1) as f64,
+            duration_s: period_s * (visit_count + 1) as f64,
             ..Settings::default()
         },
         pattern: SetpointPattern::Constant,
@@ -195,10 +229,10 @@ fn build_scenario(
     for (index, site) in scenario.sites[resident_count..].iter_mut().enumerate() {
         site.initial_soc_percent +=
             rng.random_range(5.0..MAX_DISTANCE_PERCENT) * if rng.random() { 1.0 } else { -1.0 };
-        let start_s = VISIT_PERIOD_S * (index + 1) as f64;
+        let start_s = period_s * (index + 1) as f64;
         let outages = [
-            (0.0, Some(start_s + JOIN_TIME_S)),
-            (start_s + LEAVE_TIME_S, None),
+            (0.0, Some(start_s + times_s[0])),
+            (start_s + times_s[1], None),
         ];
         scenario
             .faults
@@ -209,6 +243,12 @@ fn build_scenario(
                 duration_s,
                 value: None,
             }));
+    }
+    if is_capped {
+        scenario.limits = vec![LimitRow {
+            time_s: 0.0,
+            circulating: Some(CAPS[rng.random_range(0..CAPS.len())]),
+        }];
     }
     (scenario.faults).sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
     Ok(scenario)
@@ -236,8 +276,7 @@ fn drain_samples(simulation: &mut Simulation, observer: NodeId) -> Vec<Sample> {
                 {
                     let sample = Sample {
                         time_s,
-                        period: (lease.result.totals.topic.get_sustained_period())
-                            .expect("every epoch sums a sustained period"),
+                        period: lease.result.totals.topic.get_sustained_period(),
                         totals: lease.result.totals,
                         report: lease.result.totals.build_report(Power::ZERO),
                         held_w: (lease.holds.iter())
@@ -254,9 +293,15 @@ fn drain_samples(simulation: &mut Simulation, observer: NodeId) -> Vec<Sample> {
 }
 
 /// Equal arguments give equal visits.
-pub fn observe_visits(resident_count: usize, visit_count: usize, seed: u64) -> Result<Vec<Visit>> {
+pub fn observe_visits(
+    resident_count: usize,
+    visit_count: usize,
+    is_capped: bool,
+    seed: u64,
+) -> Result<Vec<Visit>> {
+    let (period_s, times_s) = get_visit_times_s(is_capped);
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let scenario = build_scenario(resident_count, visit_count, &mut rng)?;
+    let scenario = build_scenario(resident_count, visit_count, is_capped, &mut rng)?;
     let options = SimulationOptions {
         seed: rng.random(),
         is_tracing: false,
@@ -264,18 +309,18 @@ pub fn observe_visits(resident_count: usize, visit_count: usize, seed: u64) -> R
     };
     let mut simulation = Simulation::new(&scenario, options)?;
     let (residents, visitors) = scenario.sites.split_at(resident_count);
-    simulation.advance_to(VISIT_PERIOD_S);
+    simulation.advance_to(period_s);
     simulation.start_capture(residents[0].id, None);
     let mut visits = Vec::new();
     for (index, visitor) in visitors.iter().enumerate() {
-        let start_s = VISIT_PERIOD_S * (index + 1) as f64;
-        let distances = [JOIN_TIME_S, LEAVE_TIME_S].map(|time_s| {
+        let start_s = period_s * (index + 1) as f64;
+        let distances = times_s.map(|time_s| {
             simulation.advance_to(start_s + time_s);
             let mut get_level = |id| simulation.inspect_battery(id).get_charge().expose_percent();
             let level_sum: f64 = residents.iter().map(|site| get_level(site.id)).sum();
             get_level(visitor.id) - level_sum / resident_count as f64
         });
-        simulation.advance_to(start_s + VISIT_PERIOD_S);
+        simulation.advance_to(start_s + period_s);
         let samples = drain_samples(&mut simulation, residents[0].id);
         visits.extend(analyze_visit(&samples, visitor.nameplate, distances));
     }
@@ -289,7 +334,7 @@ mod tests {
     /// A site of a fleet this small hides only a part of its distance, so the estimators must find the rest.
     #[test]
     fn totals_give_the_claimed_distance_and_the_limit_of_a_visitor() {
-        let visits = observe_visits(200, 3, 1).unwrap();
+        let visits = observe_visits(200, 3, false, 1).unwrap();
         assert_eq!(visits.len(), 3);
         for visit in visits {
             // The budget of 0.05 points on the mean of 200 sites of 2.25 MWh.
@@ -322,6 +367,26 @@ mod tests {
                 visit.limit_error_w.abs() < 100.0,
                 "{} W",
                 visit.limit_error_w
+            );
+        }
+    }
+
+    #[test]
+    fn lanes_of_a_cap_give_no_more_than_the_claimed_distance() {
+        let visits = observe_visits(200, 2, true, 1).unwrap();
+        assert_eq!(visits.len(), 2);
+        for visit in visits {
+            // The energy counts from about 1 point.
+            let estimate = 100.0 * visit.cap_steps[3] + 1.0;
+            let claimed_distance = visit.stored_steps[1].abs();
+            assert!(
+                (estimate - claimed_distance).abs() < 1.0,
+                "{estimate} points, expected {claimed_distance}"
+            );
+            assert!(
+                visit.cap_steps[0] > 0.1,
+                "the flows are {} W per Wh",
+                visit.cap_steps[0]
             );
         }
     }

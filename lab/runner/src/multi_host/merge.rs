@@ -72,6 +72,7 @@ pub fn merge_parts(scenario: &Scenario, directories: &[PathBuf]) -> Result<Merge
     traces.power = (samples.map(|(index, total_power_w)| PowerRow {
         time_s: index as f64 / POWER_SAMPLES_PER_S,
         total_power_w,
+        gross_power_w: None,
     }))
     .collect();
     traces.batteries = fill_battery_rows(scenario, traces.batteries)?;

@@ -70,6 +70,8 @@ pub fn join_segments(
         joined.setpoints.extend(segment.setpoints);
         joined.status.extend(segment.status);
         traces.exclusions.extend(segment.exclusions);
+        // An operator that restarts gives the earlier caps again.
+        (traces.limits).extend(segment.limits.iter().skip(traces.limits.len()));
     }
     (traces.power, traces.batteries) = (joined.power, joined.batteries);
     (traces.setpoints, traces.status) = (joined.setpoints, joined.status);

@@ -17,6 +17,8 @@ const MAX_FAST_REFERENCE_S: f64 = 50.0;
 const LARGE_COMMAND_FRACTION: f64 = 0.6;
 /// P1 limits how fast unequal inverters may ramp.
 const FIELD_INVERTER_DELAY_S: f64 = 20.0;
+/// A site's share of a cap grows only once the others' power has certainly ended.
+const SHARE_DELAY_S: f64 = 20.0;
 /// A fleet that has just touched the edge of the band may exceed it by this much, but never
 /// after its deadline.
 const ENTRY_HYSTERESIS_POINTS: f64 = 0.05;
@@ -66,8 +68,19 @@ pub(super) fn check_balance(run: &Run, figures: &mut Figures) -> Vec<Rule> {
             period[0].start_s.max(active_s),
             period[period.len() - 1].end_s,
         );
-        if snapshots.len() > 1 {
-            for group in list_groups(run, &period[0]) {
+        let has_same_cap = |left: &Snapshot, right: &Snapshot| {
+            run.get_cap_w(left.time_s) == run.get_cap_w(right.time_s)
+        };
+        for snapshots in snapshots
+            .chunk_by(has_same_cap)
+            .filter(|chunk| chunk.len() > 1)
+        {
+            // An island does not balance under a cap, and may have missed its end.
+            let has_had_cap =
+                (run.traces.limits.first()).is_some_and(|row| row.time_s <= snapshots[0].time_s);
+            for group in
+                list_groups(run, &period[0]).filter(|group| group.holds_command || !has_had_cap)
+            {
                 group.check_period(snapshots, &mut rules);
             }
         }
@@ -262,20 +275,25 @@ impl Group<'_> {
         let balance_time_s = entry_index.map(|index| snapshots[index].time_s - start_s);
         // A reference time beyond the observed one cannot change the verdict.
         let max_time_s = 1.1 * balance_time_s.unwrap_or(outside_s) + 2.0;
+        let cap_w = self.run.get_cap_w(start_s);
         let find_time = |dispatcher: CentralDispatcher| {
-            dispatcher.find_balance_time(max_time_s, |time_s| {
+            (dispatcher.with_cap(cap_w)).find_balance_time(max_time_s, |time_s| {
                 self.list_commands(start_s, start_s + time_s)
             })
         };
         let reference_time_s = find_time(CentralDispatcher::new(self.list_levels(&snapshots[0])));
         let mut deadline_s = self.compute_deadline_s(reference_time_s);
         let mut offset_reference_time_s = None;
-        if self.has_large_command(start_s, (start_s + deadline_s).min(self.run.duration_s))
+        // A cap makes power scarce, as a large command does.
+        if (cap_w.is_some()
+            || self.has_large_command(start_s, (start_s + deadline_s).min(self.run.duration_s)))
             && let Some(dispatcher) = self.build_offset_dispatcher(&snapshots[0])
         {
             offset_reference_time_s = find_time(dispatcher);
             deadline_s = deadline_s.max(self.compute_deadline_s(offset_reference_time_s));
         }
+        let share_delay_s = cap_w.map_or(0.0, |_| SHARE_DELAY_S);
+        deadline_s += share_delay_s;
         if outside_s >= deadline_s
             || self.holds_command
                 && balance_time_s.is_some_and(|time_s| time_s <= deadline_s.ceil())
@@ -291,7 +309,7 @@ impl Group<'_> {
             });
         }
         if self.holds_command {
-            let fast_deadline_s = self.compute_deadline_s(Some(0.0));
+            let fast_deadline_s = self.compute_deadline_s(Some(0.0)) + share_delay_s;
             if deadline_s > fast_deadline_s && outside_s >= fast_deadline_s {
                 self.check_limited_status(start_s, last_outside.time_s, &mut rules.status);
             }

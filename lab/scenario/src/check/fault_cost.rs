@@ -45,6 +45,7 @@ pub(super) fn check_fault_cost(run: &Run, deviations: &[Deviation]) -> [Rule; 4]
         }
         current_losses.retain(|loss| time_s < loss.get_end_s());
         if run.find_lie_deadline_s(time_s).is_some()
+            || run.is_cap_falling(time_s)
             || slow_periods.iter().any(|period| period.contains(&time_s))
         {
             continue;

@@ -1,6 +1,7 @@
 //! One checker per promise. They read traces only, and share no code with the protocol.
 
 mod balance;
+mod circulation;
 mod dispatch;
 mod expected;
 mod fault_cost;
@@ -68,6 +69,7 @@ pub(crate) fn check_run(run: &Run) -> Report {
         swing::check_swings(run),
         dispatch::check_islands(run),
         dispatch::check_limits(run),
+        circulation::check_circulation(run, &mut figures),
         status::check_status(run),
         lies::check_accusations(run),
     ];

@@ -74,8 +74,15 @@ pub(super) fn compute_ramp_time_s(run: &Run, cause_s: f64, min_time_s: f64) -> f
                 .map(|ramp| ramp.predict_power_w(get_target_w(ramp), duration_s))
                 .sum()
         };
-        (sum_powers_w(|ramp| ramp.lowest_w)..=sum_powers_w(|ramp| ramp.highest_w))
-            .contains(&expected_w)
+        let mut lowest_w = sum_powers_w(|ramp| ramp.lowest_w);
+        let mut highest_w = sum_powers_w(|ramp| ramp.highest_w);
+        // Under a cap, no inverter has a share with which it could oppose the command for a slower one.
+        if run.get_cap_w(cause_s).is_some() {
+            let idle_w = sum_powers_w(|_| 0.0);
+            lowest_w = if expected_w >= 0.0 { idle_w } else { lowest_w };
+            highest_w = if expected_w <= 0.0 { idle_w } else { highest_w };
+        }
+        (lowest_w..=highest_w).contains(&expected_w)
     };
     let full_times_s = (ramps.iter()).flat_map(|ramp| {
         [ramp.lowest_w, ramp.highest_w].map(|limit_w| ramp.compute_time_s(limit_w))

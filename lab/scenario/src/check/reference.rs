@@ -45,6 +45,8 @@ impl Battery {
 pub struct CentralDispatcher {
     batteries: Vec<Battery>,
     band_points: f64,
+    /// On the power that opposes the command.
+    cap_w: Option<f64>,
 }
 
 impl CentralDispatcher {
@@ -60,6 +62,7 @@ impl CentralDispatcher {
         Self {
             batteries: batteries.collect(),
             band_points: BAND_POINTS,
+            cap_w: None,
         }
     }
 
@@ -70,6 +73,42 @@ impl CentralDispatcher {
             band_points: BAND_POINTS - MAX_CHARGE_OFFSET_PERCENT,
             ..Self::new(sites)
         }
+    }
+
+    /// Takes a cap on circulating power.
+    pub fn with_cap(self, cap_w: Option<f64>) -> Self {
+        Self { cap_w, ..self }
+    }
+
+    /// Whether the cap lets the batteries deliver `get_energy`, which is positive in the direction of `sign`. While the
+    /// command has that sign they may deliver it and the cap, and otherwise only the cap.
+    fn is_within_cap(
+        &self,
+        commands: &[(f64, f64)],
+        sign: f64,
+        get_energy: impl Fn(&Battery) -> f64,
+    ) -> bool {
+        let Some(cap_w) = self.cap_w else {
+            return true;
+        };
+        let (mut total_s, mut aligned_s, mut aligned_energy) = (0.0, 0.0, 0.0);
+        for &(duration_s, power_w) in commands {
+            total_s += duration_s;
+            aligned_s += f64::from(sign * power_w > 0.0) * duration_s;
+            aligned_energy += (sign * power_w).max(0.0) * duration_s;
+        }
+        let sum_remainders = |full_power_s: f64| {
+            self.sum_over(|battery| {
+                let limit_w = if sign > 0.0 {
+                    battery.discharge_w
+                } else {
+                    battery.charge_w
+                };
+                (get_energy(battery) - limit_w * full_power_s).max(0.0)
+            })
+        };
+        sum_remainders(0.0) <= aligned_energy + cap_w * total_s
+            && sum_remainders(aligned_s) <= cap_w * (total_s - aligned_s)
     }
 
     /// The time to within 0.5 s or 0.5%, or `None` if it exceeds `max_time_s`.
@@ -154,7 +193,10 @@ impl CentralDispatcher {
             get_least(battery) <= battery.discharge_w * time_s
                 && get_most(battery) >= -battery.charge_w * time_s
         };
-        if !self.batteries.iter().all(can_reach) {
+        if !self.batteries.iter().all(can_reach)
+            || !self.is_within_cap(&commands, 1.0, get_least)
+            || !self.is_within_cap(&commands, -1.0, |battery| -get_most(battery))
+        {
             return false;
         }
         commands.sort_by(|left, right| right.1.total_cmp(&left.1));

@@ -273,6 +273,13 @@ impl<'a> Run<'a> {
                 },
             );
         }
+        let limit_count = scenario.limits.partition_point(|row| row.time_s < due_s);
+        rule.expect(traces.limits.len() >= limit_count, || {
+            format!(
+                "limits.csv has {} of the scenario's {limit_count} rows",
+                traces.limits.len()
+            )
+        });
         let planned_count = scenario
             .faults
             .iter()

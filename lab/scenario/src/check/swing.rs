@@ -47,6 +47,7 @@ pub(super) fn check_swings(run: &Run) -> Rule {
     for sample in run.power {
         let (time_s, power_w) = (sample.time_s, sample.total_power_w);
         if run.has_fault_event(time_s - swing_deadline_s, time_s)
+            || run.is_cap_falling(time_s)
             || run.find_lie_deadline_s(time_s).is_some()
             || !run.is_degraded && has_other_transient(run, time_s)
         {

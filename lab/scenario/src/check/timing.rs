@@ -72,6 +72,7 @@ pub(super) fn find_excursions(run: &Run, tolerance: &Tolerance) -> Vec<Excursion
     let change_times = run.changes.iter().map(|change| change.time_s);
     let mut cause_times: Vec<_> = change_times
         .chain(run.fault_times.iter().copied())
+        .chain(run.traces.limits.iter().map(|row| row.time_s))
         .chain(
             find_derate_onsets(run)
                 .into_iter()

@@ -1,7 +1,7 @@
 //! Readers and writers of the files of an output directory.
 
 use super::{LedgerRows, StatusRow, TraceRow, Traces};
-use crate::{Scenario, read_faults, write_faults};
+use crate::{Scenario, read_faults, read_limits, write_faults, write_limits};
 use nexbridge_tables::error::{FileError, WithPath};
 use nexbridge_tables::input;
 use nexbridge_tables::table::{read_table, write_table};
@@ -124,6 +124,7 @@ impl Traces {
             power: read_rows(directory)?,
             batteries: read_rows(directory)?,
             setpoints: read_optional(&directory.join("setpoints.csv"), input::read_setpoints)?,
+            limits: read_optional(&directory.join("limits.csv"), read_limits)?,
             faults: read_fault_file("faults.csv")?,
             stalls: read_fault_file("stalls.csv")?,
             gateway_links: read_optional(&directory.join("gateway_links.csv"), read_gateway_links)?,
@@ -165,6 +166,7 @@ impl Traces {
     /// Writes every file except `power.csv`, `batteries.csv` and the report.
     pub fn save_without_battery_traces(&self, directory: &Path) -> Result<(), FileError> {
         input::write_setpoints(&directory.join("setpoints.csv"), &self.setpoints)?;
+        write_limits(&directory.join("limits.csv"), &self.limits)?;
         write_faults(&directory.join("faults.csv"), &self.faults)?;
         write_faults(&directory.join("stalls.csv"), &self.stalls)?;
         write_gateway_links(&directory.join("gateway_links.csv"), &self.gateway_links)?;

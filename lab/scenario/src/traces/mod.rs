@@ -13,7 +13,7 @@ pub use rows::{
     RunFigures, StatusRow, TraceRow,
 };
 
-use crate::{Fault, SetpointRow};
+use crate::{Fault, LimitRow, SetpointRow};
 use nexbridge_types::NodeId;
 
 /// What the checkers take. An empty list means that the run produced no such evidence.
@@ -25,6 +25,8 @@ pub struct Traces {
     pub batteries: Vec<BatteryRow>,
     /// Submissions at their real times, sorted. Repetitions of a value may be included or omitted.
     pub setpoints: Vec<SetpointRow>,
+    /// The changes of the cap at their real times, sorted.
+    pub limits: Vec<LimitRow>,
     /// Faults with their real times.
     pub faults: Vec<Fault>,
     /// The periods in which the runner found a host stalled, as pauses of its sites.

@@ -34,7 +34,12 @@ macro_rules! trace_row {
 
 trace_row! { "power.csv",
     /// The sum over all battery models, every 10 ms.
-    PowerRow { time_s: f64, total_power_w: f64, }
+    PowerRow {
+        time_s: f64,
+        total_power_w: f64,
+        /// The sum of the magnitudes. A run on several hosts has none.
+        gross_power_w: Option<f64>,
+    }
 }
 
 trace_row! { "batteries.csv",
@@ -127,13 +132,16 @@ pub struct StatusRow {
     pub unreachable_site_count: Option<u32>,
     pub unreachable_capacity_wh: Option<i64>,
     pub age_s: Option<f64>,
-    /// Whether the gateway reported that balancing is limited by power.
+    /// Whether the gateway reported that balancing is limited by power, or by the cap.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_balancing_power_limited: Option<bool>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ratio_mean_site_count: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_curve_from_ratio: Option<bool>,
+    /// The lowest cap on circulating power that the gateway called delivered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delivered_limit_w: Option<i64>,
 }
 
 /// Optional `run.json`: figures of the whole run.

@@ -181,6 +181,7 @@ impl IdealFleet {
             let time_s = f64::from(tick) / 100.0;
             let total_power_w = rows.iter().map(|row| row.power_w).sum();
             traces.power.push(PowerRow {
+                gross_power_w: None,
                 time_s,
                 total_power_w,
             });
@@ -198,6 +199,7 @@ impl IdealFleet {
                 let measured_index = tick.saturating_sub((age_s * 100.0) as u32) as usize;
                 let delivered_w = traces.power[measured_index].total_power_w as i64;
                 traces.status.push(StatusRow {
+                    delivered_limit_w: None,
                     time_s,
                     commanded_w: Some(self.get_command_w(time_s)),
                     delivered_w: Some(delivered_w),

@@ -2,6 +2,7 @@
 
 mod allowances;
 mod balance;
+mod circulation;
 mod dispatch;
 mod fault_cost;
 mod ideal_fleet;

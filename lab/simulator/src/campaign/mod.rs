@@ -2,6 +2,7 @@
 
 pub(crate) mod faults;
 pub(crate) mod fleet;
+mod limits;
 mod outages;
 mod settlement;
 
@@ -35,6 +36,9 @@ pub enum Campaign {
     Inverters,
     /// The seeds of `Inverters` with inexact reversion timers.
     Timers,
+    /// The seeds of `General` with caps on circulating power that change. Half have imperfect inverters, and half of
+    /// those inexact timers.
+    Limits,
     /// Faults during clearings, lost disks and changing prices, judged on P3 and P4. Dispatch has no
     /// calm to meet its deadlines in.
     Settlement,
@@ -56,7 +60,8 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
         | Campaign::Large
         | Campaign::Diffuse
         | Campaign::Inverters
-        | Campaign::Timers => {
+        | Campaign::Timers
+        | Campaign::Limits => {
             let site_counts = match campaign {
                 Campaign::Large => fleet::LARGE_SITE_COUNTS,
                 _ => fleet::SMALL_SITE_COUNTS,
@@ -91,6 +96,12 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
         rng,
     );
     scenario.faults.extend(partitions);
+    let mut campaign = campaign;
+    if campaign == Campaign::Limits {
+        use Campaign::*;
+        limits::add_limits(&mut scenario, rng);
+        campaign = fleet::choose_item(&[General, General, Inverters, Timers], rng);
+    }
     if matches!(campaign, Campaign::Inverters | Campaign::Timers) {
         use InverterPopulation::*;
         let vendor = fleet::choose_item(&[Fast, Standard, RampLimited, Slow], rng);

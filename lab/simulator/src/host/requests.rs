@@ -107,6 +107,10 @@ impl Host {
         } else {
             let request = match path {
                 "v1/stop" => VerifiedOrder::from_stop(parse_json(body), view.get_parameters())?,
+                "v1/limits" => VerifiedOrder::from_limit(parse_json(body), view.get_parameters())?,
+                "v1/limits/release" => {
+                    VerifiedOrder::from_limit_release(parse_json(body), view.get_parameters())?
+                }
                 _ => VerifiedOrder::from_release(parse_json(body), view.get_parameters())?,
             };
             let (order, acknowledgement) =

@@ -72,9 +72,12 @@ impl Simulation<'_> {
                     self.traces.power.push(PowerRow {
                         time_s: time_base.to_seconds(sample.time),
                         total_power_w: 0.0,
+                        gross_power_w: None,
                     });
                 }
-                self.traces.power[row_index].total_power_w += sample.total_power.0 as f64;
+                let row = &mut self.traces.power[row_index];
+                row.total_power_w += sample.total_power.0 as f64;
+                *row.gross_power_w.get_or_insert(0.0) += sample.gross_power.0 as f64;
             }
         }
         if !self.options.is_tracing {

@@ -2,6 +2,7 @@
 
 mod control_room;
 mod evidence;
+mod limits;
 mod mean_use;
 
 pub use mean_use::MeanUse;
@@ -88,6 +89,7 @@ pub struct Simulation<'a> {
     world: World,
     shards: Vec<Shard>,
     operator: Operator,
+    limit_changes: limits::LimitChanges,
     authority_secret: SecretKey,
     /// Sorted by time.
     actions: VecDeque<(Instant, Action)>,
@@ -187,6 +189,7 @@ impl<'a> Simulation<'a> {
             .collect();
         let mut traces = Traces {
             setpoints: scenario.build_setpoint_schedule(),
+            limits: scenario.limits.clone(),
             faults: scenario.faults.clone(),
             gateway_links: (world.manifest.links.iter())
                 .filter(|(a, b)| !a.is_gateway() && b.is_gateway())
@@ -204,7 +207,8 @@ impl<'a> Simulation<'a> {
             let row_count = scenario.sites.len().saturating_mul(sample_count as usize);
             let _ = traces.batteries.try_reserve_exact(row_count);
         }
-        Ok(Self {
+        let mut simulation = Self {
+            limit_changes: Default::default(),
             scenario,
             options,
             world,
@@ -219,7 +223,11 @@ impl<'a> Simulation<'a> {
             has_lie_alarm: false,
             audit: Audit::default(),
             traces,
-        })
+        };
+        if !scenario.limits.is_empty() {
+            simulation.enable_command_services();
+        }
+        Ok(simulation)
     }
 
     pub fn get_manifest(&self) -> &Manifest {
@@ -405,6 +413,8 @@ impl<'a> Simulation<'a> {
                     self.update_host(id, |host, _| host.submit_prices(now, &prices));
                 }
             }
+            Action::ChangeLimit(row) => self.change_limit(row),
+            Action::RetryLimitOrders => self.retry_limit_orders(),
             Action::ReplaySetpoints(id) => {
                 for setpoint in self.operator.history.clone() {
                     self.replay_setpoint(id, &setpoint);

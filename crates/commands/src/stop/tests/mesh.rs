@@ -104,6 +104,7 @@ pub fn sign_release(secret: &SecretKey, sequence: u64, stop_ids: Vec<OrderId>) -
 pub struct Host {
     pub service: StopService,
     pub is_stopped: bool,
+    pub limits: LimitSet,
     /// Of the stop file.
     pub content: Option<Vec<u8>>,
     pub is_disk_full: bool,
@@ -122,6 +123,7 @@ impl Host {
         let service = StopService::new(parameters, stored.unwrap_or_default(), secret);
         Self {
             is_stopped: service.get_summary().state.is_stopped,
+            limits: LimitSet::default(),
             service,
             content,
             is_disk_full: false,
@@ -142,6 +144,7 @@ impl Host {
         loop {
             match self.service.poll_output(Instant(0))? {
                 ServiceOutput::ApplyStop(state) => self.is_stopped = state.is_stopped,
+                ServiceOutput::ApplyLimits(limits) => self.limits = limits,
                 ServiceOutput::SendReliable { peer, payload } => return Some((peer, payload)),
                 output => panic!("unexpected {output:?}"),
             }

@@ -1,6 +1,7 @@
 //! Histories of three gateways and a site, all neighbors of each other.
 
 mod keys;
+mod limits;
 mod mesh;
 mod migration;
 

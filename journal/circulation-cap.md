@@ -1,0 +1,49 @@
+# A cap on circulating power
+
+## Problem
+
+At a command of 0 MW, a generated fleet circulated 43% of its rating, and the only brake was `stop`. A cap must hold without coordination,
+whichever sites are lost, and should still let the fleet balance about as fast as the cap allows. [The manual](../docs/limits.md) has the rules.
+
+## What can be capped
+
+The circulating power is the lesser of the summed discharge and charge powers. If no site opposes its command by more than its share, and the shares sum to the cap,
+the cap holds while the sites' commands have one sign or are zero. In a reversal they have both. To hold the cap then, every site would have to wait until all others,
+dead ones included, have left the old direction: 2 s or more on every reversal. A setpoint must not wait, so the cap does not bound a reversal.
+
+## Orders
+
+| Option | Verdict |
+|---|---|
+| The manifest | The authority signs it, not an operator |
+| One value with a version number | Of two concurrent limits, the higher could win. A timed limit would forget the standing one |
+| **Limits in the register of the stops** | A limit is a restriction like a stop, and a release names it. Storage, exchange, countersignatures and the removal of keys exist already. The lowest binds |
+| One order that also names what it replaces | It would be valid as a stop and as a release at once, which have opposite rules for a removed key. The client confirms the new limit first instead |
+
+## Shares
+
+All rejected options were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| Static shares by capacity | Half of the cap is unused, and a lone outlier among 4,000 sites gets 1/4,000 of it |
+| Each lease scales its own flows to the cap | A lost site holds its old flow while the survivors get the whole cap: up to twice the cap |
+| Grow only from the free part, which the initiator tracks | It needs the claims of lost sites. Waiting for a stable membership instead lets one flapping site stop all balancing |
+| **The least of a site's shares over a window of results** | No state at the initiator, and no accounting of lost sites. A share grows 13 s late |
+
+A flow is bounded only at the center knot, so a command must clear on its own side of the center. That needs centers that sum to exactly zero, so two permanent lanes sum the
+flows, and every lease scales the larger side down. Without those lanes, the first knots would have had to be the envelope, and nothing would circulate under a command above the cap.
+The demands use a topic, and so cost nothing without a cap.
+
+## What failed on the way
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 13% slower than the central dispatcher under a varying command | Sites in the band took a part of the command | They leave the first knot to the sites that need it: 6%, and 3% with the next row and no reserve at exact meters |
+| After a lower cap, flows dipped far below it | The site scaled its new demand by the old total | It asks for its whole demand, and the envelope cuts it |
+| An island of slow inverters delivered 440 kW | Their extrapolation was clamped only against the command | Writes stay within the ranges of the leases, whose target is zero there |
+| Ramp-limited fleets missed P1's deadline | Forcing the center to the flow hid the power that they could not leave | That power stays in the curve, and is no flow |
+| A cap of 0 W was exceeded by about 100 W | The probe of a battery that had tripped | Probes keep to the envelope too |
+| Balancing started 26 s late under a generous cap | The start ramp had passed while the share was zero | It starts again when the envelope opens: 16 s |
+| On paper: `delivered` although an island's timed limit could end | A site counted as informed with any limit | Only a standing limit counts |
+| 1.5% beyond the cap after a battery had ignored its setpoints for 2 s | Its site had learned a gain that was 10% too low | Writes keep to the envelope under the commissioned gain too |
