@@ -19,6 +19,8 @@ mod orientation;
 #[cfg(test)]
 mod property_tests;
 mod register;
+#[cfg(test)]
+mod reversal_tests;
 mod sample;
 mod step;
 #[cfg(test)]

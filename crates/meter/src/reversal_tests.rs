@@ -1,0 +1,55 @@
+//! A healthy meter under commands that reverse about as often as the site reads it.
+
+use super::*;
+use nexbridge_types::{Energy, Nameplate, Power};
+
+const RATING_W: i64 = 1_000_000;
+const CAPACITY_WH: i64 = 1_500_000;
+
+/// Reads a square wave once a second, asserts that the totals are exact, and counts the readings that are estimates.
+fn count_estimates(spacing_ms: u64) -> usize {
+    let limits = Limits::new(&Nameplate {
+        capacity: Energy(CAPACITY_WH),
+        max_charge: Power(RATING_W),
+        max_discharge: Power(RATING_W),
+    });
+    let baseline = Sample::new(FleetTime(0), Registers::default(), MaskedCharge(0));
+    let mut meter = Meter::new(baseline, limits);
+    let (mut energies_wh, mut estimate_count) = ([0.0_f64; 2], 0);
+    for time_ms in 0..120_000 {
+        let is_charging = time_ms / spacing_ms % 2 == 1;
+        if time_ms % 1_000 == 0 {
+            let [discharged_wh, charged_wh] = energies_wh.map(|wh| wh as i64);
+            let reading = BatteryReading {
+                power: Power(if is_charging { -RATING_W } else { RATING_W }),
+                discharged_energy: Energy(discharged_wh),
+                charged_energy: Energy(charged_wh),
+                ..BatteryReading::default()
+            };
+            let stored_wh = 0.95 * energies_wh[1] - energies_wh[0] / 0.95;
+            let charge = MaskedCharge((1e8 * stored_wh / CAPACITY_WH as f64) as i64);
+            meter.handle_reading(FleetTime(time_ms), &reading, charge, limits);
+            let total = meter.get_total();
+            assert_eq!(
+                [total.discharged_wh, total.charged_wh],
+                [discharged_wh, charged_wh]
+            );
+            estimate_count += usize::from(meter.is_estimating());
+        }
+        energies_wh[usize::from(is_charging)] += RATING_W as f64 / 3.6e6;
+    }
+    estimate_count
+}
+
+#[test]
+fn reversals_at_most_once_a_second_are_no_estimate() {
+    for spacing_ms in [1_000, 1_270, 2_030] {
+        assert_eq!(count_estimates(spacing_ms), 0, "every {spacing_ms} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "exact counts are marked")]
+fn known_issue_reversals_between_two_readings_are_no_estimate() {
+    assert_eq!(count_estimates(500), 0, "exact counts are marked");
+}
