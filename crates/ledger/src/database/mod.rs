@@ -204,15 +204,29 @@ fn query_values<T: StoredValue>(
     query: &str,
     parameters: impl Params,
 ) -> Result<Vec<T>, ErrorKind> {
+    let mut values = Vec::new();
+    visit_values(connection, query, parameters, |value| {
+        values.push(value);
+        Ok(())
+    })?;
+    Ok(values)
+}
+
+/// Like [`query_values`], one row at a time.
+fn visit_values<T: StoredValue>(
+    connection: &Connection,
+    query: &str,
+    parameters: impl Params,
+    mut visit_value: impl FnMut(T) -> Result<(), ErrorKind>,
+) -> Result<(), ErrorKind> {
     let mut statement = connection.prepare(query)?;
     let mut rows = statement.query(parameters)?;
-    let mut values = Vec::new();
     while let Some(row) = rows.next()? {
         let bytes = row.get_ref(0)?.as_blob().unwrap_or_default();
         let to_error = || ErrorKind::Corrupt("a stored value fails its checksum".into());
-        values.push(decode_value(bytes).ok_or_else(to_error)?);
+        visit_value(decode_value(bytes).ok_or_else(to_error)?)?;
     }
-    Ok(values)
+    Ok(())
 }
 
 /// The end of a ledger, from which its site continues.

@@ -1,6 +1,6 @@
 //! A read-only snapshot of a ledger. Its site may be running.
 
-use super::{Contents, Identity, LEDGER_FILE_NAME, Tail, decode_value, query_values};
+use super::{Contents, Identity, LEDGER_FILE_NAME, Tail, decode_value, query_values, visit_values};
 use crate::error::{ErrorKind, LedgerError};
 use crate::receipts::{OpenedEntry, get_billed_interval};
 use crate::v1;
@@ -13,6 +13,9 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 use tempfile::TempDir;
+
+/// The entries that a visit holds at a time, about 4 MB.
+const CHUNK_LENGTH: usize = 1_024;
 
 pub struct LedgerReader {
     connection: Connection,
@@ -162,27 +165,45 @@ impl LedgerReader {
             AND ?2 > ifnull((SELECT older.interval FROM saved AS older
                 WHERE older.sequence < gaps.sequence ORDER BY older.sequence DESC LIMIT 1), -1)";
         let parameters = [intervals.start(), intervals.end()];
-        Ok(
-            self.query(|connection| Ok(connection.prepare(query)?.exists(parameters)?))?
-                || self.read_sealed_entries(intervals)?.iter().any(lacks_key),
-        )
+        let mut has_gap =
+            self.query(|connection| Ok(connection.prepare(query)?.exists(parameters)?))?;
+        self.visit_sealed_entries(intervals, |entries| {
+            has_gap |= entries.iter().any(lacks_key);
+            Ok(())
+        })?;
+        Ok(has_gap)
     }
 
-    fn read_sealed_entries(
+    fn visit_sealed_entries(
         &self,
         intervals: &RangeInclusive<Interval>,
-    ) -> Result<Vec<Entry>, LedgerError> {
-        let query = "SELECT bytes FROM saved WHERE interval BETWEEN ? AND ? ORDER BY sequence";
-        let last_interval = intervals.end().saturating_add(MAX_RECEIPT_INTERVAL_COUNT);
-        let parameters = [*intervals.start(), last_interval];
-        let mut entries: Vec<Entry> =
-            self.query(|connection| query_values(connection, query, parameters))?;
-        entries.extend(self.read_tail()?.pending);
-        entries.retain(|entry| {
+        mut visit_chunk: impl FnMut(Vec<Entry>) -> Result<(), ErrorKind>,
+    ) -> Result<(), LedgerError> {
+        let is_selected = |entry: &Entry| {
             get_billed_interval(entry).is_some_and(|interval| intervals.contains(&interval))
                 || (entry.receipt.value.intervals.clone()).any(|other| intervals.contains(&other))
-        });
-        Ok(entries)
+        };
+        self.query(|connection| {
+            // Ordering the selected rows themselves would sort their bytes.
+            let query = "SELECT bytes FROM saved WHERE sequence IN
+                (SELECT sequence FROM saved WHERE interval BETWEEN ? AND ?) ORDER BY sequence";
+            let last_interval = intervals.end().saturating_add(MAX_RECEIPT_INTERVAL_COUNT);
+            let mut chunk = Vec::new();
+            visit_values(
+                connection,
+                query,
+                [*intervals.start(), last_interval],
+                |entry| {
+                    chunk.extend(Some(entry).filter(is_selected));
+                    if chunk.len() == CHUNK_LENGTH {
+                        visit_chunk(std::mem::take(&mut chunk))?;
+                    }
+                    Ok(())
+                },
+            )?;
+            chunk.extend(Tail::read(connection)?.pending.filter(is_selected));
+            visit_chunk(chunk)
+        })
     }
 
     /// Returns the saved entries that cover any of `intervals` in order, then the pending one if it does.
@@ -191,16 +212,30 @@ impl LedgerReader {
         &self,
         intervals: &RangeInclusive<Interval>,
     ) -> Result<Vec<OpenedEntry>, LedgerError> {
-        let mut entries = self.read_sealed_entries(intervals)?;
-        entries.retain(|entry| !lacks_key(entry));
+        let mut entries = Vec::new();
+        self.visit_entries(intervals, |chunk| entries.extend(chunk))?;
+        Ok(entries)
+    }
+
+    /// Passes the result of [`Self::read_entries`] to `visit_chunk` in parts of bounded length.
+    pub fn visit_entries(
+        &self,
+        intervals: &RangeInclusive<Interval>,
+        mut visit_chunk: impl FnMut(Vec<OpenedEntry>),
+    ) -> Result<(), LedgerError> {
         let open_entry = |entry: Entry| {
             let sequence = entry.get_sequence();
             OpenedEntry::new(entry).ok_or_else(|| {
-                let reason = format!("the statement of receipt {sequence} cannot be decrypted");
-                ErrorKind::Corrupt(reason).with_path(&self.path)
+                ErrorKind::Corrupt(format!(
+                    "the statement of receipt {sequence} cannot be decrypted"
+                ))
             })
         };
-        entries.into_iter().map(open_entry).collect()
+        self.visit_sealed_entries(intervals, |entries| {
+            let entries = entries.into_iter().filter(|entry| !lacks_key(entry));
+            visit_chunk(entries.map(open_entry).collect::<Result<_, _>>()?);
+            Ok(())
+        })
     }
 
     /// Returns `None` unless release 0.1.0 has written this ledger.

@@ -11,9 +11,9 @@ use crate::completeness::{
 };
 use crate::previous::add_previous;
 use crate::store::build_reading;
+use crate::verify::list_problems;
 use nexbridge_ledger::close::CloseOptions;
 use nexbridge_ledger::supplement::UnfiledDetail;
-use nexbridge_ledger::verify::Audit;
 use nexbridge_ledger::{Cents, FleetKeys};
 use nexbridge_settlement::Schedule;
 use nexbridge_types::NodeId;
@@ -117,11 +117,7 @@ fn unreported_energy_counts_until_the_publication_of_the_removal() {
 
 fn list_audit_problems(books: &Books) -> Vec<String> {
     let keys = FleetKeys::from_manifest(&books.fleet.manifest);
-    let mut audit = Audit::new(&keys, 0..=3);
-    audit.has_ended = true;
-    let entries = books.write_ledger(0, Vec::new()).read_entries(&(0..=3));
-    audit.add_ledger(NodeId(0), &entries.unwrap());
-    audit.check_receipts().problems
+    list_problems(books, &keys, 0..=3)
 }
 
 #[test]

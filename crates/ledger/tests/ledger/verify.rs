@@ -11,36 +11,59 @@ use nexbridge_types::manifest::{RevisionKind, RevisionRecord};
 use nexbridge_types::{NodeId, SecretKey};
 use std::fs::{self, File};
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+fn write_ledger(books: &Books, site: u32) -> PathBuf {
+    books.write_ledger(site, Vec::new());
+    books.get_data_path(site)
+}
+
+fn build_rows(books: &Books, site: u32, intervals: RangeInclusive<u32>) -> Vec<RecordRow> {
+    let entries = books
+        .write_ledger(site, Vec::new())
+        .read_entries(&intervals);
+    build_record_rows(&entries.unwrap(), &intervals)
+}
+
+fn write_export(books: &Books, name: &str, rows: &[RecordRow], format: Format) -> PathBuf {
+    let path = books.directory.path().join(format!("{name}.{format:?}"));
+    write_rows(rows, format, File::create(&path).unwrap()).unwrap();
+    path
+}
+
+/// Without `past_intervals`, it verifies all.
+fn verify_files(
+    books: &Books,
+    paths: &[PathBuf],
+    past_intervals: Option<RangeInclusive<u32>>,
+) -> Findings {
+    let audit = Audit {
+        keys: &FleetKeys::from_manifest(&books.fleet.manifest),
+        has_ended: past_intervals.is_some(),
+        intervals: past_intervals.unwrap_or(0..=u32::MAX),
+    };
+    audit.check_files(paths).unwrap()
+}
 
 fn verify_ledgers(books: &Books) -> Findings {
-    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
-    let mut audit = Audit::new(&keys, 0..=u32::MAX);
-    for site in 0..4 {
-        let entries = books.write_ledger(site, Vec::new()).read_entries(&(0..=9));
-        audit.add_ledger(NodeId(site), &entries.unwrap());
-    }
-    audit.check_receipts()
+    verify_files(
+        books,
+        &[0, 1, 2, 3].map(|site| write_ledger(books, site)),
+        None,
+    )
 }
 
 /// Exports sites 0 and 1, and lets `change` edit the rows of site 0.
 fn verify_exports(format: Format, change: impl Fn(&mut Vec<RecordRow>)) -> Findings {
     let books = build_example(|_, _| {});
-    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
-    let mut audit = Audit::new(&keys, 0..=u32::MAX);
-    for site in 0..2 {
-        let entries = books.write_ledger(site, Vec::new()).read_entries(&(0..=9));
-        let mut rows = build_record_rows(&entries.unwrap(), &(0..=9));
+    let paths = [0, 1].map(|site| {
+        let mut rows = build_rows(&books, site, 0..=9);
         if site == 0 {
             change(&mut rows);
         }
-        let path = books.directory.path().join("export");
-        write_rows(&rows, format, File::create(&path).unwrap()).unwrap();
-        let ExportedRecords::V2(rows) = read_records(&path, format).unwrap() else {
-            panic!("the export has version 2");
-        };
-        audit.add_rows(rows);
-    }
-    audit.check_receipts()
+        write_export(&books, &site.to_string(), &rows, format)
+    });
+    verify_files(&books, &paths, None)
 }
 
 #[track_caller]
@@ -159,18 +182,13 @@ fn verify_past_intervals(
     change: fn(&mut Vec<RecordRow>),
 ) -> Findings {
     let books = build_example(|_, _| {});
-    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
-    let entries = books
-        .write_ledger(0, Vec::new())
-        .read_entries(&(0..=9))
-        .unwrap();
-    let mut rows = build_record_rows(&entries, &intervals);
+    let mut rows = build_rows(&books, 0, intervals.clone());
     change(&mut rows);
-    let mut audit = Audit::new(&keys, intervals);
-    audit.has_ended = true;
-    audit.add_ledger(NodeId(0), &entries);
-    audit.add_rows(rows);
-    audit.check_receipts()
+    let paths = [
+        write_ledger(&books, 0),
+        write_export(&books, "0", &rows, Format::Csv),
+    ];
+    verify_files(&books, &paths, Some(intervals))
 }
 
 #[test]
@@ -208,15 +226,9 @@ fn export_without_the_first_receipt_of_a_later_selection_is_named() {
         metered_kwh: [(0, 0)].into(),
         ..Clearing::default()
     });
-    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
-    let entries = books
-        .write_ledger(0, Vec::new())
-        .read_entries(&(0..=9))
-        .unwrap();
-    let mut audit = Audit::new(&keys, 1..=2);
-    audit.add_rows(build_record_rows(&entries, &(2..=2)));
+    let path = write_export(&books, "0", &build_rows(&books, 0, 2..=2), Format::Csv);
     assert_problem(
-        &audit.check_receipts(),
+        &verify_files(&books, &[path], Some(1..=2)),
         "receipt 3, interval 2: the receipts before it are missing",
     );
 }
@@ -248,12 +260,83 @@ fn export_in_utf_16_or_with_a_byte_order_mark_has_the_same_rows() {
     }
 }
 
-fn list_problems(books: &Books, keys: &FleetKeys, site: u32) -> Vec<String> {
-    let mut audit = Audit::new(keys, 0..=1);
-    audit.has_ended = true;
-    let entries = books.write_ledger(site, Vec::new()).read_entries(&(0..=1));
-    audit.add_ledger(NodeId(site), &entries.unwrap());
-    audit.check_receipts().problems
+/// Verifies the past `intervals` in the ledger of site 0.
+pub fn list_problems(
+    books: &Books,
+    keys: &FleetKeys,
+    intervals: RangeInclusive<u32>,
+) -> Vec<String> {
+    let audit = Audit {
+        keys,
+        intervals,
+        has_ended: true,
+    };
+    audit
+        .check_files(&[write_ledger(books, 0)])
+        .unwrap()
+        .problems
+}
+
+#[test]
+fn files_of_one_site_are_checked_together_in_any_order_and_grouping() {
+    let books = build_example(|_, _| {});
+    let export_rows =
+        |name, rows: &[Vec<RecordRow>]| write_export(&books, name, &rows.concat(), Format::Csv);
+    let paths = [
+        export_rows("a", &[build_rows(&books, 0, 1..=1)]),
+        export_rows("b", &[build_rows(&books, 1, 1..=1)]),
+        write_ledger(&books, 2),
+        export_rows(
+            "c",
+            &[build_rows(&books, 0, 0..=0), build_rows(&books, 1, 0..=0)],
+        ),
+        write_ledger(&books, 3),
+    ];
+    let findings = verify_files(&books, &paths, Some(0..=1));
+    assert_eq!(findings.to_string(), verify_ledgers(&books).to_string());
+    let findings = verify_files(&books, &[&paths[..], &paths[..1]].concat(), None);
+    assert_eq!(
+        findings.problems,
+        ["site 0, receipt 2, interval 1: it occurs twice"]
+    );
+}
+
+#[test]
+fn copy_that_is_still_pending_at_the_counterparty_is_no_problem() {
+    let mut books = build_example(|_, _| {});
+    books.entries[1].last_mut().unwrap().acknowledgement = None;
+    let findings = verify_ledgers(&books);
+    assert_eq!(
+        (findings.compared_count, findings.problems),
+        (14, Vec::new())
+    );
+}
+
+/// The ledgers span two chunks of the reader, and five windows of the digests.
+#[test]
+fn different_copies_are_named_anywhere_in_a_long_history() {
+    let [mut books, other] = [None, Some(1)].map(|mask_thief| {
+        let mut books = Books::new(&[1000; 4]);
+        for interval in 0..1_030 {
+            books.add_clearing(&Clearing {
+                metered_kwh: [(0, 0), (1, 0)].into(),
+                mask_thief: mask_thief.filter(|_| [255, 1_024].contains(&interval)),
+                ..Clearing::default()
+            });
+        }
+        books
+    });
+    books.entries[0] = other.entries[0].clone();
+    let paths = [0, 1].map(|site| write_ledger(&books, site));
+    let findings = verify_files(&books, &paths, None);
+    let expected = [(0, 255), (0, 1_024), (1, 255), (1, 1_024)].map(|(site, interval)| {
+        let (sequence, peer) = (interval + 1, 1 - site);
+        format!("site {site}, receipt {sequence}, interval {interval}: site {peer} has a different record")
+    });
+    assert_eq!(
+        (findings.compared_count, findings.problems),
+        (2_060, expected.to_vec())
+    );
 }
 
 /// A known issue: neither a later node manifest nor an update has the keys of the first revision.
@@ -263,12 +346,12 @@ fn node_manifest_verifies_receipts_from_before_a_gateway_rekey() {
     let books = build_example(|_, _| {});
     let mut manifest = books.fleet.manifest.build_node_manifest(NodeId(0)).unwrap();
     let keys = FleetKeys::from_node_manifest(&manifest);
-    assert_eq!(list_problems(&books, &keys, 0), [""; 0]);
+    assert_eq!(list_problems(&books, &keys, 0..=1), [""; 0]);
     let new_key = SecretKey::from_bytes([9; 32]).derive_public_keys().signing;
     manifest.parameters.gateway_keys.fill(new_key);
     let keys = FleetKeys::from_node_manifest(&manifest);
     assert_eq!(
-        list_problems(&books, &keys, 0),
+        list_problems(&books, &keys, 0..=1),
         [""; 0],
         "genuine receipts are rejected"
     );
@@ -283,7 +366,7 @@ fn site_that_is_removed_before_it_stores_its_final_acknowledgement_verifies() {
     books.entries[0].last_mut().unwrap().acknowledgement = None;
     let keys = FleetKeys::from_manifest(&books.fleet.manifest);
     assert_eq!(
-        list_problems(&books, &keys, 0),
+        list_problems(&books, &keys, 0..=1),
         ["site 0: the receipts from interval 1 on are missing or not saved"]
     );
     crate::close::remove_member(&mut books, 0);
@@ -294,7 +377,7 @@ fn site_that_is_removed_before_it_stores_its_final_acknowledgement_verifies() {
     });
     let keys = FleetKeys::from_manifest(&books.fleet.manifest);
     assert_eq!(
-        list_problems(&books, &keys, 0),
+        list_problems(&books, &keys, 0..=1),
         [""; 0],
         "the final receipt stays pending"
     );
