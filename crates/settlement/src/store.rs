@@ -145,7 +145,11 @@ impl MemoryStore {
 
     pub fn execute_request(&mut self, request: StoreRequest) -> StoreResponse {
         for replica in request.log_replicas {
-            self.log_replicas.insert(replica.key, replica);
+            if replica.is_deletion() {
+                self.log_replicas.remove(&replica.key);
+            } else {
+                self.log_replicas.insert(replica.key, replica);
+            }
         }
         for reading in request.readings {
             self.readings.insert(reading.interval, reading);

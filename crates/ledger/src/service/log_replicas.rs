@@ -21,6 +21,12 @@ pub(super) fn write_replicas(data_directory: &Path, replicas: &[LogReplica]) -> 
             LogReplicaKey::Exclusions => "exclusions.v1".to_owned(),
             LogReplicaKey::Receipt(site, period) => format!("receipt-{site}-{period}.v1"),
         };
+        if replica.is_deletion() {
+            match fs::remove_file(directory.join(name)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => continue,
+            }
+        }
         let content = encode(&(replica, compute_checksum(replica)));
         nexbridge_fleet::files::replace_file(&directory.join(name), &content)
             .map_err(io::Error::other)?;
@@ -66,7 +72,7 @@ mod tests {
     use nexbridge_types::NodeId;
 
     #[test]
-    fn replicas_are_read_back_except_for_a_damaged_one() {
+    fn replicas_are_read_back_except_for_a_damaged_or_deleted_one() {
         let directory = tempfile::tempdir().unwrap();
         assert_eq!(read_replicas(directory.path()).unwrap(), []);
         let replicas =
@@ -81,5 +87,8 @@ mod tests {
         content[1] ^= 0x40;
         fs::write(path, content).unwrap();
         assert_eq!(read_replicas(directory.path()).unwrap(), replicas[1..]);
+        let deletion = LogReplica::build_deletion(replicas[1].key);
+        write_replicas(directory.path(), &[deletion.clone(), deletion]).unwrap();
+        assert_eq!(read_replicas(directory.path()).unwrap(), []);
     }
 }

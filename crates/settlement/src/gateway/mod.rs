@@ -13,7 +13,7 @@
 //! | `inlet_links` | Its links to the inlets |
 //! | `entry_sites` | What the neighboring sites know of the fleet's history |
 //! | `attendance` | Which of those sites are absent, and need not be awaited |
-//! | `price_replicas`, `receipt_replicas` | What those sites store for a rebuild |
+//! | `price_replicas`, `receipt_replicas`, `replica_pruning` | What those sites store for a rebuild |
 //! | `revisions` | Which revisions of the manifest the log may name |
 //! | `parallel` | Verification and signing on several cores |
 //! | `queries` | What the treasurer and the operator read |
@@ -38,6 +38,7 @@ mod price_replicas;
 mod prices;
 mod queries;
 mod receipt_replicas;
+mod replica_pruning;
 mod replies;
 mod requests;
 mod revisions;

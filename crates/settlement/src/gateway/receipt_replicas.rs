@@ -5,12 +5,13 @@ use super::book::Book;
 use super::certificates::Certifier;
 use super::command::ReceiptReader;
 use super::links::Links;
+use super::replica_pruning::{Admission, Pruner};
 use super::replies::read_acknowledged_receipt;
 use super::store::Store;
 use super::tables::{
     CHAINS, HEADERS, PERIOD_RECEIPTS, ReceiptRow, UNRETURNED_SEQUENCES, read_decided_receipt,
 };
-use crate::transport::log_replicas::{Inventory, LogReplica, LogReplicaKey, MAX_REPLICA_COUNT};
+use crate::transport::log_replicas::{Inventory, LogReplica, LogReplicaKey};
 use crate::transport::message::Message;
 use crate::{Period, Sequence, encode};
 use nexbridge_types::{Manifest, NodeId};
@@ -22,8 +23,6 @@ const MAX_BATCH_COUNT: usize = 8;
 const MAX_SCAN_COUNT: usize = 256;
 /// This many of a gateway's neighbors store a member's receipt. All store a retired site's.
 const HOLDER_COUNT: usize = 2;
-/// Leaves room for the retired sites' receipts.
-const MAX_MEMBER_REPLICA_COUNT: usize = MAX_REPLICA_COUNT / 4 * 3;
 
 /// How far a neighbor's inventory has been compared with the log.
 struct Comparison {
@@ -36,6 +35,7 @@ struct Comparison {
     unrequested_key: Option<LogReplicaKey>,
     /// The first replica that was requested in this pass. The next pass starts there.
     requested_key: Option<LogReplicaKey>,
+    pruner: Pruner,
 }
 
 #[derive(Default)]
@@ -89,6 +89,7 @@ impl ReceiptReplicas {
             sent_count: 0,
             unrequested_key: Some(LogReplicaKey::Prices),
             requested_key: None,
+            pruner: Pruner::default(),
         });
         (comparison.scan_count, comparison.sent_count) = (0, 0);
     }
@@ -113,6 +114,7 @@ impl ReceiptReplicas {
         &mut self,
         certifier: &mut Certifier<impl Store>,
         links: &mut Links,
+        is_needed: impl Fn(LogReplicaKey, u64) -> io::Result<bool>,
         (peer, inventory): (NodeId, &mut Inventory),
     ) -> io::Result<()> {
         while let Some((period, first_site)) = self.find_unsent_key(peer) {
@@ -128,9 +130,21 @@ impl ReceiptReplicas {
                 if !certifier.incomplete_subjects.is_empty() {
                     return Ok(());
                 }
-                inventory.insert(replica.key, replica.sequence);
-                links.send_to_site(peer, &Message::Replica(replica));
-                comparison.sent_count += 1;
+                let admission = (comparison.pruner).admit_replica(
+                    replica.key,
+                    inventory,
+                    &self.retired_sites,
+                    &is_needed,
+                )?;
+                if let Admission::Replaces(key) = admission {
+                    inventory.remove(&key);
+                    links.send_to_site(peer, &Message::Replica(LogReplica::build_deletion(key)));
+                }
+                if admission != Admission::Refused {
+                    inventory.insert(replica.key, replica.sequence);
+                    links.send_to_site(peer, &Message::Replica(replica));
+                    comparison.sent_count += 1;
+                }
             }
             match next {
                 Some((site, _)) => comparison.unsent.insert(period, NodeId(site.0 + 1)),
@@ -150,9 +164,7 @@ impl ReceiptReplicas {
         period: Period,
     ) -> io::Result<Option<LogReplica>> {
         let is_retired = self.retired_sites.contains(&site);
-        if !is_retired
-            && (inventory.len() >= MAX_MEMBER_REPLICA_COUNT || !self.is_holder(peer, site))
-        {
+        if !is_retired && !self.is_holder(peer, site) {
             return Ok(None);
         }
         let Some(row) = read_period_receipt(certifier.store, site, period)? else {

@@ -29,6 +29,21 @@ pub struct LogReplica {
     pub body: Vec<u8>,
 }
 
+impl LogReplica {
+    /// Returns the message and the store request that delete the replica with `key`.
+    pub fn build_deletion(key: LogReplicaKey) -> Self {
+        Self {
+            key,
+            sequence: 0,
+            body: Vec::new(),
+        }
+    }
+
+    pub fn is_deletion(&self) -> bool {
+        self.body.is_empty()
+    }
+}
+
 /// The sequence of each replica.
 pub(crate) type Inventory = BTreeMap<LogReplicaKey, u64>;
 
@@ -61,13 +76,25 @@ impl LogReplicas {
     }
 
     pub fn insert_replica(&mut self, replica: LogReplica) {
+        if replica.is_deletion() {
+            self.replicas.remove(&replica.key);
+            self.storing.remove(&replica.key);
+            self.stored.remove(&replica.key);
+            self.unstored_keys.insert(replica.key);
+            return;
+        }
+        let is_full = self.replicas.len() >= MAX_REPLICA_COUNT;
         let is_new = match self.replicas.get(&replica.key) {
             // The prices of a long schedule are renewed with the same sequence.
             Some(held) => replica.sequence >= held.sequence && replica != *held,
-            None => {
-                !matches!(replica.key, LogReplicaKey::Receipt(..))
-                    || self.replicas.len() < MAX_REPLICA_COUNT
+            None if is_full && matches!(replica.key, LogReplicaKey::Receipt(..)) => {
+                log::warn!(
+                    "the replica {:?} is refused, because the site holds {MAX_REPLICA_COUNT}",
+                    replica.key
+                );
+                false
             }
+            None => true,
         };
         if is_new {
             self.unstored_keys.insert(replica.key);
@@ -89,13 +116,13 @@ impl LogReplicas {
 
     pub fn take_unstored_replicas(&mut self) -> Vec<LogReplica> {
         let keys = std::mem::take(&mut self.unstored_keys);
-        let replicas = Vec::from_iter(keys.iter().map(|key| self.replicas[key].clone()));
-        self.storing.extend(
-            replicas
-                .iter()
-                .map(|replica| (replica.key, replica.sequence)),
-        );
-        replicas
+        Vec::from_iter(keys.into_iter().map(|key| {
+            let Some(replica) = self.replicas.get(&key) else {
+                return LogReplica::build_deletion(key);
+            };
+            self.storing.insert(key, replica.sequence);
+            replica.clone()
+        }))
     }
 
     /// Returns the replicas that have become durable.

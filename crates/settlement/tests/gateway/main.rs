@@ -5,6 +5,7 @@ mod fleet;
 mod inlets;
 mod joiners;
 mod old_state;
+mod pruning;
 mod publications;
 mod rebuild;
 mod revisions;

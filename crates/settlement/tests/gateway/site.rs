@@ -88,7 +88,11 @@ impl Site {
     /// Returns the newly acknowledged receipts.
     pub fn run_step(&mut self, now: Instant) -> Vec<AcknowledgedReceipt> {
         for replica in self.uplink.take_unstored_replicas() {
-            self.log_replicas.insert(replica.key, replica);
+            if replica.is_deletion() {
+                self.log_replicas.remove(&replica.key);
+            } else {
+                self.log_replicas.insert(replica.key, replica);
+            }
         }
         self.uplink.handle_stored_replicas();
         let mut acknowledged = Vec::new();

@@ -49,13 +49,15 @@ impl<S: Store> Pool<S> {
             if links.blocked_sites.contains(&peer) {
                 continue;
             }
+            let is_needed = |key, sequence| {
+                is_replica_needed(&self.store, &self.book, &self.manifest, key, sequence)
+            };
             if is_repeat_due {
                 replicas.renew_budget(peer, cursor.period);
-                replicas.request_replicas(links, (peer, inventory), |key, sequence| {
-                    is_replica_needed(&self.store, &self.book, &self.manifest, key, sequence)
-                })?;
+                replicas.request_replicas(links, (peer, inventory), is_needed)?;
             }
-            let outcome = replicas.send_replicas(&mut certifier, links, (peer, inventory));
+            let outcome =
+                replicas.send_replicas(&mut certifier, links, is_needed, (peer, inventory));
             self.replica.repair_damage(outcome)?;
             let subjects = certifier.incomplete_subjects.drain(..);
             // The other gateways' signatures are normally on their way.
