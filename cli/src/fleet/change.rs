@@ -29,10 +29,11 @@ const PUBLISHED_REVISION_FILE_NAME: &str = "published-revision";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Add a site or gateway from its enrollment request
+    /// Add sites or gateways from their enrollment requests, in one revision
     Add {
-        /// The file from `nexbridge site init`
-        request: PathBuf,
+        /// The files from `nexbridge site init`
+        #[arg(required = true, value_name = "REQUEST")]
+        requests: Vec<PathBuf>,
         #[command(flatten)]
         options: ChangeOptions,
     },
@@ -131,8 +132,9 @@ pub struct ChangeOptions {
 
 pub fn run(command: Command) -> Result<()> {
     match command {
-        Command::Add { request, options } => {
-            commit_change(Change::Add(read_enrollment(&request)?), &options)
+        Command::Add { requests, options } => {
+            let members = requests.iter().map(|path| read_enrollment(path));
+            commit_change(Change::Add(members.collect::<Result<_>>()?), &options)
         }
         Command::Rekey { request, options } => {
             commit_change(Change::Rekey(read_enrollment(&request)?), &options)
@@ -277,10 +279,12 @@ pub fn commit_locked_change(
              because too few sites have an address and a free link"
         );
     }
-    if let Change::Add(Member { id, .. })
-    | Change::Rekey(Member { id, .. })
-    | Change::SetRatings(id, _) = change
-    {
+    let changed_ids = match change {
+        Change::Add(members) => members.iter().map(|member| member.id).collect(),
+        Change::Rekey(Member { id, .. }) | Change::SetRatings(id, _) => vec![id],
+        _ => Vec::new(),
+    };
+    for id in changed_ids {
         export_node_manifest(&authority, id)?;
     }
     if let Some(state) = state {

@@ -12,10 +12,12 @@ use nexbridge_migration::manifest::version_1::is_version_1;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::{RevisionKind, WeightChange};
 use nexbridge_types::{GatewaySet, Level, Manifest, Member, Nameplate, NodeId, Power};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 #[derive(Clone, Debug)]
 pub enum Change {
-    Add(Member),
+    /// An update holds about 6,000 new members.
+    Add(Vec<Member>),
     /// Sets a site's power ratings and its weight in later periods to zero, and keeps its links.
     BeginRetirement(NodeId),
     Retire(NodeId),
@@ -72,23 +74,7 @@ impl Change {
         };
         let operator_keys = &mut new.parameters.operator_keys;
         match self {
-            Self::Add(member) => {
-                let id = member.id;
-                ensure!(
-                    old.find_member(id).is_none(),
-                    "node {id} is already a member"
-                );
-                ensure!(
-                    old.list_signing_keys(id).next().is_none(),
-                    "id {id} belongs to a retired node and cannot be reused"
-                );
-                check_key_is_new(old, member)?;
-                new.members.insert(
-                    old.members.partition_point(|other| other.id < id),
-                    member.clone(),
-                );
-                restore_links(old, &mut new, &[id])?;
-            }
+            Self::Add(members) => add_members(old, &mut new, members)?,
             &Self::BeginRetirement(id) => {
                 ensure!(!id.is_gateway(), "gateway {id} files no receipts");
                 let current = &mut new.members[find_index(id)?];
@@ -115,7 +101,7 @@ impl Change {
             }
             Self::Rekey(member) => {
                 let current = &mut new.members[find_index(member.id)?];
-                check_key_is_new(old, member)?;
+                check_keys_are_new(old, std::slice::from_ref(member))?;
                 ensure!(
                     member.nameplate == current.nameplate,
                     "the request of node {} has {:?}, but the manifest has {:?}",
@@ -212,16 +198,44 @@ fn record_member_changes(old: &Manifest, new: &mut Manifest) {
     }
 }
 
-fn check_key_is_new(manifest: &Manifest, member: &Member) -> Result<()> {
-    let mut all = (manifest.members.iter())
-        .chain(manifest.former_members.iter().map(|former| &former.member));
-    match all.find(|other| other.keys.signing == member.keys.signing) {
-        Some(other) => bail!(
-            "the key in the request has already been used by node {}",
-            other.id
-        ),
-        None => Ok(()),
+fn add_members(old: &Manifest, new: &mut Manifest, members: &[Member]) -> Result<()> {
+    let former_ids =
+        HashSet::<NodeId>::from_iter(old.former_members.iter().map(|former| former.member.id));
+    let mut ids = BTreeSet::new();
+    for &Member { id, .. } in members {
+        ensure!(
+            old.find_member(id).is_none(),
+            "node {id} is already a member"
+        );
+        ensure!(
+            !former_ids.contains(&id),
+            "id {id} belongs to a retired node and cannot be reused"
+        );
+        ensure!(ids.insert(id), "two requests have the id {id}");
     }
+    ensure!(!ids.is_empty(), "there is no member to add");
+    check_keys_are_new(old, members)?;
+    new.members.extend_from_slice(members);
+    new.members.sort_by_key(|member| member.id);
+    restore_links(old, new, &Vec::from_iter(ids))
+}
+
+fn check_keys_are_new(manifest: &Manifest, members: &[Member]) -> Result<()> {
+    let ids = HashMap::<_, _>::from_iter(
+        members
+            .iter()
+            .map(|member| (member.keys.signing, member.id)),
+    );
+    let former_members = manifest.former_members.iter().map(|former| &former.member);
+    for other in manifest.members.iter().chain(former_members) {
+        if let Some(id) = ids.get(&other.keys.signing) {
+            bail!(
+                "the key in the request of node {id} has already been used by node {}",
+                other.id
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Fails if the removal of site `id`, after those that are retiring, would fail, or would reveal another site's values to its only neighbor.
@@ -265,6 +279,12 @@ fn restore_links(old: &Manifest, new: &mut Manifest, affected: &[NodeId]) -> Res
     let old_search = old_graph.find_separations();
     let get_address = |id| new.find_member(id)?.address;
     let mut editor = MeshEditor::new(build_graph(new)?, get_address, new.parameters.revision);
+    let (old_vertices, new_vertices): (Vec<_>, Vec<_>) = (0..editor.graph.ids.len())
+        .partition(|&vertex| old.find_member(editor.graph.ids[vertex]).is_some());
+    // New sites have the lowest degrees, so they would otherwise link mostly to each other.
+    if new_vertices.len() > 1 {
+        editor.attach_vertices(&new_vertices, old_vertices);
+    }
     for &id in affected {
         let Some(vertex) = editor.graph.find_vertex(id) else {
             continue;

@@ -15,6 +15,8 @@ use std::collections::VecDeque;
 pub use ed25519_dalek::Signature;
 
 const MEMO_LENGTH: usize = 16;
+/// The memo would keep a manifest or a large update in memory.
+const MAX_MEMO_MESSAGE_LENGTH: usize = 4 << 10;
 
 thread_local! {
     /// The newest valid signatures. A simulator thread runs thousands of nodes that all verify the same ones.
@@ -64,7 +66,7 @@ pub fn is_valid_signature(bytes: Vec<u8>, signature: Signature, signer: &SignerK
             return true;
         }
         let is_valid = (entry.to_batch_item()).is_some_and(|item| item.verify_single().is_ok());
-        if is_valid {
+        if is_valid && entry.bytes.len() <= MAX_MEMO_MESSAGE_LENGTH {
             verified.truncate(MEMO_LENGTH - 1);
             verified.push_front(entry);
         }

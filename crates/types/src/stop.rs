@@ -26,7 +26,7 @@ pub struct KeyRemoval {
 }
 
 /// What a node's manifest updates show about the keys that sign and countersign orders.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyHistory {
     /// Of the former operator keys.
     pub removals: Vec<KeyRemoval>,

@@ -22,11 +22,13 @@ fn random_changes_keep_the_mesh_healthy_and_every_excerpt_equal_to_the_manifest(
             let sites = &manifest.members[..manifest.parameters.site_count as usize];
             let existing_id = sites.choose(&mut rng).unwrap().id;
             let change = match rng.random_range(0..5) {
-                _ if step == 20 => Change::Add(generate_member(NodeId::from_gateway_index(3))),
+                _ if step == 20 => {
+                    Change::Add(vec![generate_member(NodeId::from_gateway_index(3))])
+                }
                 _ if step == 40 => Change::Retire(NodeId::from_gateway_index(1)),
                 0 => Change::Rekey(generate_member(existing_id)),
                 1 | 2 if sites.len() > 1 => Change::Retire(existing_id),
-                _ => Change::Add(generate_member(NodeId(1000 + step))),
+                _ => Change::Add(vec![generate_member(NodeId(1000 + step))]),
             };
             let context = format!("seed {seed}, step {step}");
             let expected = change.derive_manifest(&manifest).expect(&context);
@@ -62,7 +64,7 @@ fn site_joins_a_mesh_without_a_free_link() {
         address: None,
         ..generate_member(NodeId(20))
     };
-    authority.commit_change(&Change::Add(member)).unwrap();
+    authority.commit_change(&Change::Add(vec![member])).unwrap();
     let report = TopologyReport::new((0..21).map(NodeId), &authority.get_manifest().links).unwrap();
     assert_eq!(report.site_counts_by_degree, [(4, 1), (8, 20)].into());
 }
@@ -136,7 +138,7 @@ fn update_length_does_not_depend_on_the_site_count() {
             .generate_fleet(|id| Some(get_address(id)))
             .unwrap()
             .manifest;
-        let new = Change::Add(generate_member(NodeId(50_000)))
+        let new = Change::Add(vec![generate_member(NodeId(50_000))])
             .derive_manifest(&old)
             .unwrap();
         postcard::to_stdvec(&ManifestUpdate::compute_difference(&old, &new))
@@ -163,7 +165,7 @@ fn former_keys_stay_in_the_manifest_and_cannot_return() {
     );
     authority.commit_change(&Change::Retire(id)).unwrap();
     assert_error(
-        authority.commit_change(&Change::Add(generate_member(id))),
+        authority.commit_change(&Change::Add(vec![generate_member(id)])),
         "cannot be reused",
     );
     let manifest = crate::read_manifest(&directory.get_manifest_path())
@@ -219,7 +221,7 @@ fn weights_of_earlier_revisions_survive_joining_resizing_rekeying_and_retiring()
         ..generate_member(id).nameplate
     };
     for change in [
-        Change::Add(generate_member(id)),
+        Change::Add(vec![generate_member(id)]),
         Change::SetRatings(id, nameplate),
         Change::Rekey(Member {
             nameplate,
@@ -280,4 +282,54 @@ fn epoch_period_changes_only_to_another_valid_value() {
         assert!(error.unwrap().contains(expected));
         assert_eq!(current_ms, 750);
     }
+}
+
+#[test]
+fn one_revision_adds_2000_sites_to_a_small_or_a_large_fleet() {
+    for site_count in [10, 12_000] {
+        let specification = build_specification(site_count, None);
+        let fleet = specification.generate_fleet(|id| Some(get_address(id)));
+        let old = fleet.unwrap().manifest;
+        // In descending order, as a shell may list their files.
+        let members = (20_000..22_000).rev().map(|id| generate_member(NodeId(id)));
+        let new = Change::Add(members.collect())
+            .derive_manifest(&old)
+            .unwrap();
+        let update = ManifestUpdate::compute_difference(&old, &new);
+        let length = postcard::to_stdvec(&update).unwrap().len();
+        assert!(length < 2_000 * 160, "the update has {length} bytes");
+        let mut applied = old.clone();
+        update.apply_to_manifest(&mut applied);
+        assert!(applied == new);
+        for mut excerpt in old.build_node_manifests().into_iter().step_by(40) {
+            update.apply_to_excerpt(&mut excerpt);
+            assert_eq!(
+                Some(&excerpt),
+                new.build_node_manifest(excerpt.member.id).as_ref()
+            );
+        }
+        let ids = new.members.iter().map(|member| member.id);
+        assert!(!crate::topology::has_local_defects(ids, &new.links).unwrap());
+        assert!(new.parameters.site_diameter <= 10);
+        let joining_links =
+            (new.links.iter()).filter(|(a, b)| a.0 < 20_000 && (20_000..22_000).contains(&b.0));
+        assert!(joining_links.count() >= 4_000.min(site_count as usize));
+    }
+}
+
+#[test]
+fn revision_with_two_requests_for_one_id_or_key_is_refused() {
+    let (_temporary, _, mut authority) = create_authority(&build_specification(6, None));
+    let [first, same_id, mut same_key] = [7, 7, 8].map(|id| generate_member(NodeId(id)));
+    same_key.keys = first.keys;
+    for (second, expected) in [
+        (same_id, "two requests have the id 7"),
+        (same_key, "nodes 7 and 8 have the same key"),
+    ] {
+        assert_error(
+            authority.commit_change(&Change::Add(vec![first.clone(), second])),
+            expected,
+        );
+    }
+    assert_eq!(authority.get_manifest().parameters.revision, 1);
 }

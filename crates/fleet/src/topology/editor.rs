@@ -1,8 +1,8 @@
 //! Adds links to a mesh without exceeding `MAX_DEGREE`. Random partners keep the diameter small.
 
-use super::MAX_DEGREE;
 use super::diameter::compute_diameter;
 use super::graph::{Graph, Separation};
+use super::{MAX_DEGREE, MIN_DEGREE};
 use nexbridge_types::NodeId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -72,6 +72,24 @@ impl MeshEditor {
             }
         }
         true
+    }
+
+    /// Gives each of `vertices` half of its required links to `partners`, as far as those can take them.
+    pub fn attach_vertices(&mut self, vertices: &[usize], mut partners: Vec<usize>) {
+        for &vertex in (0..MIN_DEGREE / 2).flat_map(|_| vertices) {
+            for _ in 0..2 {
+                if partners.is_empty() {
+                    return;
+                }
+                let sample: [_; CANDIDATE_COUNT] = std::array::from_fn(|_| {
+                    (vertex, partners[self.rng.random_range(0..partners.len())])
+                });
+                if self.add_best_link(sample) {
+                    break;
+                }
+                partners.retain(|&partner| self.graph.get_degree(partner) < MAX_DEGREE);
+            }
+        }
     }
 
     /// Replaces some link a-b by a-`vertex` and `vertex`-b, which changes no other site's degree.

@@ -5,13 +5,14 @@ use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::{FormerMember, RevisionRecord};
 use nexbridge_types::{FleetParameters, Manifest, Member, NodeId, NodeManifest};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// Its size depends on the change only, not on the size of the fleet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestUpdate {
     /// The parameters of the new revision.
     pub parameters: FleetParameters,
-    /// New and changed members, and both ends of every added link.
+    /// New and changed members, and each member that an added link joins to one that was no new member.
     pub members: Vec<Member>,
     pub removed_members: Vec<NodeId>,
     pub added_links: Vec<(NodeId, NodeId)>,
@@ -33,9 +34,13 @@ impl ManifestUpdate {
                 .collect()
         };
         let added_links = subtract_links(new, old);
+        // The installed manifest of a new member has its neighbors.
+        let directed_links = (added_links.iter()).flat_map(|&(a, b)| [(a, b), (b, a)]);
+        let unknown_peers = BTreeSet::from_iter(
+            directed_links.filter_map(|(id, peer)| old.find_member(id).map(|_| peer)),
+        );
         let is_included = |member: &&Member| {
-            old.find_member(member.id) != Some(member)
-                || list_link_peers(&added_links, member.id).next().is_some()
+            old.find_member(member.id) != Some(member) || unknown_peers.contains(&member.id)
         };
         Self {
             parameters: new.parameters.clone(),
@@ -63,12 +68,13 @@ impl ManifestUpdate {
                     .map(|index| manifest.members.remove(index)),
             );
         }
+        let mut added_members = Vec::new();
         for member in &self.members {
             match manifest
                 .members
                 .binary_search_by_key(&member.id, |member| member.id)
             {
-                Err(index) => manifest.members.insert(index, member.clone()),
+                Err(_) => added_members.push(member.clone()),
                 Ok(index) => {
                     let old = std::mem::replace(&mut manifest.members[index], member.clone());
                     if (old.keys, old.nameplate) != (member.keys, member.nameplate) {
@@ -77,19 +83,21 @@ impl ManifestUpdate {
                 }
             }
         }
+        // A stable sort merges the two sorted runs in linear time.
+        if !added_members.is_empty() {
+            manifest.members.append(&mut added_members);
+            manifest.members.sort_by_key(|member| member.id);
+        }
         (manifest.former_members).extend(former_members.into_iter().map(|member| FormerMember {
             member,
             last_revision,
         }));
-        for link in &self.removed_links {
-            if let Ok(index) = manifest.links.binary_search(link) {
-                manifest.links.remove(index);
-            }
-        }
-        for link in &self.added_links {
-            if let Err(index) = manifest.links.binary_search(link) {
-                manifest.links.insert(index, *link);
-            }
+        if !self.removed_links.is_empty() || !self.added_links.is_empty() {
+            let removed_links = BTreeSet::from_iter(&self.removed_links);
+            manifest.links.retain(|link| !removed_links.contains(link));
+            manifest.links.extend(&self.added_links);
+            manifest.links.sort();
+            manifest.links.dedup();
         }
         manifest.revisions.extend(self.record);
         manifest.parameters = self.parameters.clone();

@@ -4,7 +4,9 @@ use super::delta::ManifestUpdate;
 use crate::build::FIRST_REVISION;
 use nexbridge_types::FleetParameters;
 use nexbridge_types::stop::{KeyHistory, KeyRemoval};
+use serde::{Deserialize, Serialize};
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct KeyTracker {
     pub history: KeyHistory,
     /// Of the newest recorded revision. No update has those of the first one.

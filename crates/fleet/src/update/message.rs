@@ -3,17 +3,20 @@
 use nexbridge_types::{NodeId, ServiceOutput};
 use serde::{Deserialize, Serialize};
 
+/// It takes 0.5 s at 64 kbit/s.
+pub(super) const CHUNK_LENGTH: usize = 4 << 10;
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum Message<'a> {
     /// The newest revision that the sender has stored.
-    Announce {
+    Announce { revision: u64 },
+    /// The recipient sends nothing if the update is longer than `max_length`.
+    Request { revision: u64, max_length: usize },
+    /// All but the last chunk of an update have `CHUNK_LENGTH`.
+    Chunk {
         revision: u64,
-    },
-    Request {
-        revision: u64,
-    },
-    Update {
-        revision: u64,
+        total_length: usize,
+        offset: usize,
         content: &'a [u8],
     },
 }

@@ -3,6 +3,7 @@
 //! The authority signs one `ManifestUpdate` per revision. Every node stores the sequence of updates,
 //! fetches missing ones from its neighbors, and applies each to its own excerpt.
 
+mod checkpoint;
 mod delta;
 mod earlier_versions;
 mod envelope;

@@ -1,16 +1,18 @@
 //! Replicates the log of updates between neighbors. No I/O: storage is requested through `Job`s.
 //!
 //! A node announces each new revision to its neighbors, and downloads one missing revision at a time
-//! from one of them. A fleet at its first revision has never sent anything.
+//! from one of them. It waits as long as chunks arrive. Nothing proves an update's length before its end, so the node
+//! meanwhile asks the others for an update of at most half that length: a neighbor cannot stall a short one with a long lie.
+//! A fleet at its first revision has never sent anything.
 
 use super::envelope::MAX_UPDATE_LENGTH;
-use super::message::{Message, encode_message};
+use super::message::{CHUNK_LENGTH, Message, encode_message};
 use crate::build::FIRST_REVISION;
 use nexbridge_types::{Instant, Member, NodeId, NodeManifest, PublicKeys, ServiceOutput};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// After this long without the requested update, another peer is asked.
+/// After this long without the requested update, another peer is asked. After this long without a chunk, a transfer has stalled.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 /// Time before a peer is used again after it has timed out or sent an invalid update.
 const SOURCE_PENALTY: Duration = Duration::from_secs(3);
@@ -45,21 +47,65 @@ struct Peer {
     revision: u64,
     /// The revision that it has been told in this session.
     announced_revision: u64,
-    requested_revision: Option<u64>,
+    /// The revision and the `max_length` of its request.
+    request: Option<(u64, usize)>,
+    /// The revision whose chunks it may not have received yet.
+    undelivered_revision: Option<u64>,
+    /// The `max_length` with which it has been asked for the next revision.
+    asked_length: Option<usize>,
+    transfer: Option<Transfer>,
     usable_at: Instant,
+}
+
+/// What a peer has sent of the next revision.
+struct Transfer {
+    total_length: usize,
+    content: Vec<u8>,
+    stalls_at: Instant,
+}
+
+impl Transfer {
+    fn is_complete(&self) -> bool {
+        self.content.len() == self.total_length
+    }
+}
+
+impl Peer {
+    /// It is not asked again while its chunks arrive.
+    fn get_usable_time(&self) -> Instant {
+        let stall_times = self.transfer.iter().map(|transfer| transfer.stalls_at);
+        stall_times.fold(self.usable_at, Instant::max)
+    }
+
+    fn append_chunk(&mut self, now: Instant, total_length: usize, offset: usize, chunk: &[u8]) {
+        if self.asked_length < Some(total_length)
+            || Some(chunk.len())
+                != total_length
+                    .checked_sub(offset)
+                    .map(|rest| rest.min(CHUNK_LENGTH))
+        {
+            return;
+        }
+        if offset == 0 && self.transfer.is_none() {
+            self.transfer = Some(Transfer {
+                total_length,
+                content: Vec::new(),
+                stalls_at: now,
+            });
+        }
+        if let Some(transfer) = &mut self.transfer
+            && (transfer.total_length, transfer.content.len()) == (total_length, offset)
+        {
+            transfer.content.extend_from_slice(chunk);
+            transfer.stalls_at = now + DOWNLOAD_TIMEOUT;
+        }
+    }
 }
 
 enum Download {
     Idle,
-    Fetching {
-        source: NodeId,
-        deadline: Instant,
-    },
-    /// `content` is `None` once it has been passed to a job.
-    Storing {
-        source: NodeId,
-        content: Option<Vec<u8>>,
-    },
+    Fetching { source: NodeId, deadline: Instant },
+    Storing { source: NodeId },
 }
 
 pub(super) struct Replicator {
@@ -70,8 +116,7 @@ pub(super) struct Replicator {
     pending: Option<(NodeManifest, Instant)>,
     peers: BTreeMap<NodeId, Peer>,
     download: Download,
-    /// The last loaded update, kept until its requests are answered.
-    loaded: Option<(u64, Vec<u8>)>,
+    chunks: VecDeque<ServiceOutput>,
     is_job_running: bool,
 }
 
@@ -87,7 +132,7 @@ impl Replicator {
             applied: manifest,
             pending: None,
             download: Download::Idle,
-            loaded: None,
+            chunks: VecDeque::new(),
             is_job_running: false,
         }
     }
@@ -113,6 +158,13 @@ impl Replicator {
         }
     }
 
+    /// The peer has received all messages.
+    pub fn handle_drained(&mut self, id: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.undelivered_revision = None;
+        }
+    }
+
     pub fn handle_message(&mut self, now: Instant, id: NodeId, payload: &[u8]) {
         let (Some(peer), Ok(message)) = (self.peers.get_mut(&id), postcard::from_bytes(payload))
         else {
@@ -120,24 +172,24 @@ impl Replicator {
         };
         match message {
             Message::Announce { revision } => peer.revision = revision,
-            Message::Request { revision } => {
-                if (FIRST_REVISION + 1..=self.revision).contains(&revision) {
-                    peer.requested_revision = Some(revision);
+            Message::Request {
+                revision,
+                max_length,
+            } => {
+                if (FIRST_REVISION + 1..=self.revision).contains(&revision)
+                    && peer.undelivered_revision != Some(revision)
+                {
+                    peer.request = Some((revision, max_length));
                 }
             }
-            Message::Update { revision, content } => {
-                let is_source =
-                    matches!(self.download, Download::Fetching { source, .. } if source == id);
-                if !is_source || revision != self.revision + 1 {
-                    return;
-                }
-                if content.len() > MAX_UPDATE_LENGTH {
-                    self.abandon_download(now, id);
-                } else {
-                    self.download = Download::Storing {
-                        source: id,
-                        content: Some(content.to_vec()),
-                    };
+            Message::Chunk {
+                revision,
+                total_length,
+                offset,
+                content,
+            } => {
+                if revision == self.revision + 1 {
+                    peer.append_chunk(now, total_length, offset, content);
                 }
             }
         }
@@ -146,6 +198,9 @@ impl Replicator {
     /// The log has grown to `revision`, through a `Job::Store` or a submission.
     pub fn handle_stored_revision(&mut self, now: Instant, revision: u64, manifest: NodeManifest) {
         self.revision = revision;
+        for peer in self.peers.values_mut() {
+            (peer.asked_length, peer.transfer) = (None, None);
+        }
         if matches!(self.download, Download::Fetching { .. }) {
             self.download = Download::Idle;
         }
@@ -170,30 +225,34 @@ impl Replicator {
     pub fn handle_job_result(&mut self, now: Instant, result: JobResult) {
         self.is_job_running = false;
         match (result, &self.download) {
-            (JobResult::Stored { is_accepted: false }, &Download::Storing { source, .. }) => {
+            (JobResult::Stored { is_accepted: false }, &Download::Storing { source }) => {
                 self.abandon_download(now, source);
             }
             (JobResult::Stored { .. }, _) => self.download = Download::Idle,
-            (
-                JobResult::Loaded {
-                    revision,
-                    content: Some(content),
-                },
-                _,
-            ) => {
-                self.loaded = Some((revision, content));
+            (JobResult::Loaded { revision, content }, _) => {
+                self.answer_requests(revision, &content.unwrap_or_default());
             }
-            (
-                JobResult::Loaded {
+        }
+    }
+
+    /// `update` is empty if it is unreadable.
+    fn answer_requests(&mut self, revision: u64, update: &[u8]) {
+        for (&id, peer) in &mut self.peers {
+            let request = peer
+                .request
+                .take_if(|(requested, _)| *requested == revision);
+            if request.is_none_or(|(_, max_length)| update.len() > max_length) {
+                continue;
+            }
+            for (index, content) in update.chunks(CHUNK_LENGTH).enumerate() {
+                let message = Message::Chunk {
                     revision,
-                    content: None,
-                },
-                _,
-            ) => {
-                for peer in self.peers.values_mut() {
-                    peer.requested_revision
-                        .take_if(|requested| *requested == revision);
-                }
+                    total_length: update.len(),
+                    offset: index * CHUNK_LENGTH,
+                    content,
+                };
+                self.chunks.push_back(encode_message(id, &message));
+                peer.undelivered_revision = Some(revision);
             }
         }
     }
@@ -210,44 +269,48 @@ impl Replicator {
         if self.is_job_running {
             return None;
         }
-        let job = match &mut self.download {
-            Download::Storing { content, .. } => Job::Store {
-                content: content.take()?,
-            },
-            _ => Job::Load {
-                revision: self
-                    .peers
-                    .values()
-                    .find_map(|peer| peer.requested_revision)?,
-            },
-        };
+        let job = self.take_complete_update().or_else(|| {
+            let (revision, _) = self.peers.values().find_map(|peer| peer.request)?;
+            Some(Job::Load { revision })
+        })?;
         self.is_job_running = true;
         Some(job)
     }
 
+    fn take_complete_update(&mut self) -> Option<Job> {
+        let (&source, peer) = (self.peers.iter_mut())
+            .find(|(_, peer)| peer.transfer.as_ref().is_some_and(Transfer::is_complete))?;
+        let content = peer.transfer.take()?.content;
+        (peer.asked_length, peer.usable_at) = (None, Instant::default());
+        self.download = Download::Storing { source };
+        Some(Job::Store { content })
+    }
+
+    fn iterate_transfers(&self) -> impl Iterator<Item = &Transfer> {
+        self.peers
+            .values()
+            .filter_map(|peer| peer.transfer.as_ref())
+    }
+
+    /// Whether an update awaits its verification.
+    fn is_storing(&self) -> bool {
+        matches!(self.download, Download::Storing { .. })
+            || self.iterate_transfers().any(Transfer::is_complete)
+    }
+
     pub fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
-        (self.poll_update())
+        (self.chunks.pop_front())
             .or_else(|| self.poll_request(now))
             .or_else(|| self.poll_announcement())
             .or_else(|| self.poll_application(now))
     }
 
-    fn poll_update(&mut self) -> Option<ServiceOutput> {
-        let (revision, ref content) = *self.loaded.as_ref()?;
-        let output = self.peers.iter_mut().find_map(|(&id, peer)| {
-            peer.requested_revision
-                .take_if(|requested| *requested == revision)?;
-            Some(encode_message(id, &Message::Update { revision, content }))
-        });
-        if output.is_none() {
-            self.loaded = None;
-        }
-        output
-    }
-
     /// A peer that has failed to supply the revision that it announces does not count.
     pub fn is_behind(&self, now: Instant) -> bool {
         self.select_source().is_some_and(|source| source.1 <= now)
+            || self
+                .iterate_transfers()
+                .any(|transfer| now < transfer.stalls_at)
     }
 
     /// Returns the peer that is ahead and has gone longest without a penalty.
@@ -256,11 +319,14 @@ impl Replicator {
             .peers
             .iter()
             .filter(|(_, peer)| peer.is_up && peer.revision > self.revision))
-        .map(|(&id, peer)| (id, peer.usable_at))
+        .map(|(&id, peer)| (id, peer.get_usable_time()))
         .min_by_key(|source| source.1)
     }
 
     fn poll_request(&mut self, now: Instant) -> Option<ServiceOutput> {
+        if self.is_storing() {
+            return None;
+        }
         match self.download {
             Download::Idle => {}
             Download::Fetching { source, deadline } if deadline <= now => {
@@ -273,8 +339,20 @@ impl Replicator {
             source,
             deadline: now + DOWNLOAD_TIMEOUT,
         };
+        let live_transfers = (self.iterate_transfers()).filter(|transfer| now < transfer.stalls_at);
+        let max_length = (live_transfers.map(|transfer| transfer.total_length / 2))
+            .fold(MAX_UPDATE_LENGTH, usize::min);
+        let peer = self.peers.get_mut(&source)?;
+        // The answer to an earlier request may still arrive.
+        peer.asked_length = peer.asked_length.max(Some(max_length));
         let revision = self.revision + 1;
-        Some(encode_message(source, &Message::Request { revision }))
+        Some(encode_message(
+            source,
+            &Message::Request {
+                revision,
+                max_length,
+            },
+        ))
     }
 
     fn poll_announcement(&mut self) -> Option<ServiceOutput> {
@@ -308,6 +386,7 @@ impl Replicator {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let download_timeout = match self.download {
+            _ if self.is_storing() => None,
             Download::Idle => self.select_source().map(|source| source.1),
             Download::Fetching { deadline, .. } => Some(deadline),
             Download::Storing { .. } => None,

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 /// Each offer also makes the recipient repeat a request that was lost.
 const OFFER_PERIOD: Duration = Duration::from_secs(2);
-/// After this long without a chunk, another node's offer replaces the download.
+/// After this long without a chunk, the node of another offer continues the download.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const CHUNK_LENGTH: usize = MAX_SEALED_MESSAGE_LENGTH - 32;
 
@@ -96,7 +96,10 @@ impl SealedTransfer {
         let own_revision = replicator.get_revision();
         match postcard::from_bytes(payload) {
             Ok(Message::Offer { revision }) if revision > own_revision => {
-                (self.download).take_if(|old| now >= old.deadline || old.revision <= own_revision);
+                (self.download).take_if(|old| {
+                    old.revision != own_revision + 1
+                        && (now >= old.deadline || old.revision <= own_revision)
+                });
                 let download = self.download.get_or_insert(Download {
                     source: sender,
                     offered_revision: revision,
@@ -104,6 +107,9 @@ impl SealedTransfer {
                     content: Vec::new(),
                     deadline: now + DOWNLOAD_TIMEOUT,
                 });
+                if now >= download.deadline {
+                    (download.source, download.deadline) = (sender, now + DOWNLOAD_TIMEOUT);
+                }
                 if download.source == sender {
                     download.offered_revision = revision;
                     self.request_chunk();

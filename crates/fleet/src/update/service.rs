@@ -137,6 +137,7 @@ impl Service for ManifestService {
             &ServiceEvent::LinkDown { peer } => {
                 self.replicator.handle_link_change(peer, false, false)
             }
+            &ServiceEvent::Drained { peer } => self.replicator.handle_drained(peer),
             ServiceEvent::Message { peer, payload } => {
                 self.replicator.handle_message(now, *peer, payload)
             }

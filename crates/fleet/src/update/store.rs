@@ -1,5 +1,6 @@
 //! The durable log of signed updates, and the current manifest that results from it.
 
+use super::checkpoint::{Checkpoint, CheckpointFile};
 use super::delta::ManifestUpdate;
 use super::envelope::{UPDATE, VerifiedUpdate};
 use super::key_tracker::KeyTracker;
@@ -17,6 +18,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 const LOG_DIRECTORY_NAME: &str = "manifest-updates";
+/// A checkpoint is due once a start would replay this many bytes. An update counts as at least a sixteenth of it.
+const MAX_REPLAY_LENGTH: usize = 256 << 10;
 
 /// One file per update, without gaps from revision 2 to `revision`.
 pub(crate) struct UpdateLog {
@@ -27,6 +30,8 @@ pub(crate) struct UpdateLog {
     pub digest: [u8; 32],
     /// The newest updates, which are not on the disk yet.
     unstored: VecDeque<Vec<u8>>,
+    /// Of the updates after the newest checkpoint. See `MAX_REPLAY_LENGTH`.
+    replay_length: usize,
 }
 
 impl UpdateLog {
@@ -38,6 +43,7 @@ impl UpdateLog {
             revision: FIRST_REVISION,
             digest: [0; 32],
             unstored: VecDeque::new(),
+            replay_length: 0,
         }
     }
 
@@ -54,6 +60,10 @@ impl UpdateLog {
         if let Some(content) = unstored_index.and_then(|index| self.unstored.get(index as usize)) {
             return Ok(content.clone());
         }
+        self.read_file(revision)
+    }
+
+    fn read_file(&self, revision: u64) -> Result<Vec<u8>> {
         UPDATE.read_file(&self.get_path(revision), |content| Ok(content.to_vec()))
     }
 
@@ -68,6 +78,16 @@ impl UpdateLog {
             self.advance(content);
             Ok(Some(update))
         })
+    }
+
+    /// Continues after the update of `revision`, if its file has `digest`. Returns whether it has.
+    fn skip_updates(&mut self, revision: u64, digest: [u8; 32]) -> bool {
+        let is_stored =
+            (self.read_file(revision)).is_ok_and(|content| blake3::hash(&content) == digest);
+        if is_stored {
+            (self.revision, self.digest) = (revision, digest);
+        }
+        is_stored
     }
 
     pub fn verify_update(&self, content: &[u8]) -> Result<VerifiedUpdate> {
@@ -106,6 +126,7 @@ impl UpdateLog {
 
     fn advance(&mut self, content: &[u8]) {
         self.revision += 1;
+        self.replay_length += content.len().max(MAX_REPLAY_LENGTH / 16);
         self.digest = blake3::hash(content).into();
     }
 }
@@ -156,8 +177,11 @@ struct Shared {
     /// Held during writes instead of `log`, so that a disk that hangs delays no revision.
     writer: Mutex<()>,
     current: Mutex<Current>,
+    /// `None` in a store without I/O.
+    checkpoint_file: Option<CheckpointFile>,
     key_tracker: Mutex<KeyTracker>,
     log_revision: AtomicU64,
+    /// Whether an update or a checkpoint is due to be written.
     has_unstored_updates: AtomicBool,
     has_had_link: AtomicBool,
     wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
@@ -203,13 +227,24 @@ impl ManifestStore {
     pub fn without_io(excerpt: NodeManifest, manifest: Option<Arc<Manifest>>) -> Self {
         let log = UpdateLog::new(PathBuf::new(), excerpt.parameters.authority_key);
         let key_tracker = KeyTracker::new(&excerpt.parameters);
-        Self::with_log(Current { excerpt, manifest }, log, key_tracker)
+        Self::with_log(Current { excerpt, manifest }, log, key_tracker, None)
     }
 
     fn open(mut current: Current, data_directory: &Path) -> Self {
         let authority_key = current.excerpt.parameters.authority_key;
         let mut log = UpdateLog::new(data_directory.join(LOG_DIRECTORY_NAME), authority_key);
         let mut key_tracker = KeyTracker::new(&current.excerpt.parameters);
+        let file = CheckpointFile::new(
+            &log.directory,
+            &current.excerpt,
+            current.manifest.as_deref(),
+        );
+        if let Some(checkpoint) = file.read_checkpoint()
+            && log.skip_updates(checkpoint.revision, checkpoint.digest)
+        {
+            (current.excerpt, current.manifest) = (checkpoint.excerpt, checkpoint.manifest);
+            key_tracker = checkpoint.key_tracker;
+        }
         while let Some(update) = log.replay_next().unwrap_or_else(|error| {
             log::warn!("{error:#}; fetching it again from a neighbor");
             None
@@ -218,13 +253,19 @@ impl ManifestStore {
             current.apply_update(&update);
             key_tracker.record_update(&update);
         }
-        Self::with_log(current, log, key_tracker)
+        Self::with_log(current, log, key_tracker, Some(file))
     }
 
-    fn with_log(current: Current, log: UpdateLog, key_tracker: KeyTracker) -> Self {
+    fn with_log(
+        current: Current,
+        log: UpdateLog,
+        key_tracker: KeyTracker,
+        checkpoint_file: Option<CheckpointFile>,
+    ) -> Self {
         Self(Arc::new(Shared {
             log_revision: AtomicU64::new(log.revision),
-            has_unstored_updates: AtomicBool::new(false),
+            has_unstored_updates: AtomicBool::new(log.replay_length >= MAX_REPLAY_LENGTH),
+            checkpoint_file,
             has_had_link: AtomicBool::new(false),
             log: Mutex::new(log),
             writer: Mutex::default(),
@@ -327,6 +368,7 @@ impl ManifestStore {
             let revision = log.revision;
             let Some((path, content)) = log.find_unstored_update() else {
                 self.0.has_unstored_updates.store(false, Ordering::Release);
+                self.renew_checkpoint(log);
                 return Ok(revision);
             };
             drop(log);
@@ -339,8 +381,39 @@ impl ManifestStore {
         }
     }
 
+    /// All updates of `log` must be on the disk.
+    fn renew_checkpoint(&self, mut log: MutexGuard<UpdateLog>) {
+        let Some(file) =
+            (self.0.checkpoint_file.as_ref()).filter(|_| log.replay_length >= MAX_REPLAY_LENGTH)
+        else {
+            return;
+        };
+        log.replay_length = 0;
+        let checkpoint = Checkpoint {
+            revision: log.revision,
+            digest: log.digest,
+            excerpt: self.get_node_manifest(),
+            manifest: self.get_manifest(),
+            key_tracker: lock(&self.0.key_tracker).clone(),
+        };
+        drop(log);
+        if let Err(error) = file.write_checkpoint(&checkpoint) {
+            log::warn!("the next start will replay more manifest updates: {error:#}");
+        }
+    }
+
+    /// If the update is damaged, the next start replays all, and so fetches it again.
     pub fn read_update(&self, revision: u64) -> Result<Vec<u8>> {
-        lock(&self.0.log).read_update(revision)
+        let log = lock(&self.0.log);
+        let content = log.read_update(revision);
+        let content = content.and_then(|content| log.verify_update(&content).map(|_| content));
+        if content.is_err()
+            && revision <= log.revision
+            && (self.0.checkpoint_file.as_ref()).is_some_and(CheckpointFile::remove_checkpoint)
+        {
+            log::warn!("manifest update {revision} is damaged; the next start will fetch it again");
+        }
+        content
     }
 
     pub(super) fn set_wake_function(&self, wake: Box<dyn Fn() + Send + Sync>) {

@@ -2,7 +2,7 @@
 
 use super::envelope::{Envelope, UPDATE};
 use super::key_tracker::KeyTracker;
-use super::message::Message;
+use super::message::{CHUNK_LENGTH, Message};
 use super::replicator::{HANDOVER_TIMEOUT, Job, Replicator};
 use super::sealed_transfer::SealedTransfer;
 use super::service::run_job;
@@ -39,6 +39,9 @@ struct TestMesh {
     /// Arrival time, source, destination and payload.
     in_flight: Vec<(Instant, NodeId, NodeId, Vec<u8>)>,
     sent_count: usize,
+    sent_length: usize,
+    /// The time for which one byte occupies a link.
+    byte_duration: Duration,
     now: Instant,
     rng: ChaCha8Rng,
 }
@@ -64,6 +67,8 @@ impl TestMesh {
             links: BTreeSet::new(),
             in_flight: Vec::new(),
             sent_count: 0,
+            sent_length: 0,
+            byte_duration: Duration::ZERO,
             now: Instant(0),
             rng: ChaCha8Rng::seed_from_u64(seed),
         };
@@ -145,6 +150,15 @@ impl TestMesh {
                     woken.insert(id);
                 }
             }
+            for &(id, peer) in &self.links {
+                if !(self.in_flight.iter()).any(|message| (message.1, message.2) == (id, peer)) {
+                    self.nodes
+                        .get_mut(&id)
+                        .unwrap()
+                        .replicator
+                        .handle_drained(peer);
+                }
+            }
             for (&id, node) in &mut self.nodes {
                 let is_due = node
                     .replicator
@@ -161,6 +175,8 @@ impl TestMesh {
                     let arrival = earlier
                         .map(|message| message.0)
                         .fold(now + delay, Instant::max);
+                    let arrival = arrival + self.byte_duration * payload.len() as u32;
+                    self.sent_length += payload.len();
                     self.in_flight.push((arrival, id, peer, payload));
                 }
             }
@@ -233,9 +249,9 @@ fn updates_reach_running_offline_wiped_and_new_sites_and_then_traffic_stops() {
         let operator_keys =
             (0..8).map(|_| Change::AddOperator(generate_member(NodeId(0)).keys.signing));
         let changes = [
-            Change::Add(generate_member(NodeId(20))),
+            Change::Add(vec![generate_member(NodeId(20))]),
             Change::Retire(NodeId(7)),
-            Change::Add(generate_member(NodeId::from_gateway_index(3))),
+            Change::Add(vec![generate_member(NodeId::from_gateway_index(3))]),
             Change::Rekey(generate_member(NodeId(9))),
         ];
         for change in operator_keys.chain(changes) {
@@ -511,9 +527,10 @@ fn emptied_site_gets_the_updates_from_a_rekeyed_neighbor_and_no_stranger_does() 
         let mut mesh = TestMesh::new(&directory, 20, 0);
         let site = mesh.nodes.remove(&NodeId(5)).unwrap();
         let neighbor_id = site.applied.neighbors[0].id;
-        let added_gateway = generate_member(NodeId::from_gateway_index(3));
+        let added_gateways =
+            (3..10).map(|index| generate_member(NodeId::from_gateway_index(index)));
         for change in [
-            Change::Add(added_gateway),
+            Change::Add(added_gateways.collect()),
             Change::Rekey(generate_member(neighbor_id)),
         ] {
             authority.commit_change(&change).unwrap();
@@ -568,4 +585,171 @@ fn updates_of_a_later_level_reach_every_node_and_apply_as_far_as_they_are_readab
             assert!(parameters.is_release_outdated() && parameters.operator_keys.contains(&key));
         }
     }
+}
+
+/// Gives the gateway a second revision that has about 1 MB, and returns its length.
+fn submit_large_update(mesh: &TestMesh, authority: &Authority) -> usize {
+    let secret = crate::read_secret_key(&mesh.directory.get_authority_key_path()).unwrap();
+    let old = authority.get_manifest();
+    let update =
+        ManifestUpdate::compute_difference(old, &Change::EndPeriod.derive_manifest(old).unwrap());
+    let envelope = Envelope {
+        revision: 2,
+        previous_digest: [0; 32],
+        level: update.parameters.protocol_level,
+        base_level: Level::FIRST,
+        body: [postcard::to_stdvec(&update).unwrap(), vec![0; 990_000]].concat(),
+    };
+    let content = UPDATE.encode(&Signed::new(envelope, &secret));
+    mesh.nodes[&GATEWAY].store.submit_update(&content).unwrap();
+    content.len()
+}
+
+#[test]
+fn update_of_1_mb_reaches_each_site_once_at_64_kbit_per_second() {
+    let (_temporary, directory, authority) = create_authority(&build_specification(8, None));
+    let mut mesh = TestMesh::new(&directory, 8, 0);
+    mesh.byte_duration = Duration::from_micros(125);
+    let length = submit_large_update(&mesh, &authority);
+    // Each of the two hops takes 124 s.
+    mesh.run_for(260);
+    for (id, node) in &mesh.nodes {
+        assert_eq!(node.applied.parameters.revision, 2, "node {id}");
+    }
+    assert!(
+        mesh.sent_length < 8 * length * 101 / 100,
+        "{} bytes were sent",
+        mesh.sent_length
+    );
+}
+
+#[test]
+fn neighbor_that_slowly_sends_a_long_false_update_delays_a_short_one_by_one_timeout() {
+    let (_temporary, _, authority) = create_authority(&build_specification(8, None));
+    let manifest = authority
+        .get_manifest()
+        .build_node_manifest(NodeId(0))
+        .unwrap();
+    let [liar, honest] = [0, 1].map(|index| manifest.neighbors[index].id);
+    let mut replicator = Replicator::new(manifest, 1);
+    let deliver_message = |replicator: &mut Replicator, now, peer, message: &Message| {
+        replicator.handle_message(now, peer, &postcard::to_stdvec(message).unwrap());
+    };
+    for peer in [liar, honest] {
+        replicator.handle_link_change(peer, true, true);
+        deliver_message(
+            &mut replicator,
+            Instant(0),
+            peer,
+            &Message::Announce { revision: 2 },
+        );
+    }
+    let mut asked_peers = Vec::new();
+    for second in 0..=3 {
+        let now = Instant(second * 1_000_000);
+        while let Some(ServiceOutput::SendReliable { peer, .. }) = replicator.poll_output(now) {
+            asked_peers.push(peer);
+        }
+        let message = Message::Chunk {
+            revision: 2,
+            total_length: 500_000,
+            offset: second as usize * CHUNK_LENGTH,
+            content: &[0; CHUNK_LENGTH],
+        };
+        deliver_message(&mut replicator, now, liar, &message);
+    }
+    assert_eq!(asked_peers, [liar, honest]);
+    let message = Message::Chunk {
+        revision: 2,
+        total_length: 800,
+        offset: 0,
+        content: &[7; 800],
+    };
+    deliver_message(&mut replicator, Instant(3_100_000), honest, &message);
+    assert!(matches!(replicator.poll_job(), Some(Job::Store { content }) if content == [7; 800]));
+}
+
+/// Returns the stores of a gateway and a site that have had 20 revisions, the second of which removes a key.
+fn store_many_revisions(
+    directory: &FleetDirectory,
+    authority: &mut Authority,
+) -> [(NodeId, ManifestStore); 2] {
+    let stores = [GATEWAY, NodeId(0)].map(|id| (id, open_store(directory, id)));
+    let key = generate_member(NodeId(0)).keys.signing;
+    let additions = (10..28).map(|id| Change::Add(vec![generate_member(NodeId(id))]));
+    for change in [Change::AddOperator(key), Change::RemoveOperator(key)]
+        .into_iter()
+        .chain(additions)
+    {
+        authority.commit_change(&change).unwrap();
+        for (_, store) in &stores {
+            authority
+                .publish_updates(|content| store.submit_update(content))
+                .unwrap();
+        }
+    }
+    stores
+}
+
+#[test]
+fn start_reads_no_update_before_the_checkpoint_until_one_proves_damaged() {
+    let (_temporary, directory, mut authority) = create_authority(&build_specification(6, None));
+    let first_manifest = fs::read(directory.get_manifest_path()).unwrap();
+    let stores = store_many_revisions(&directory, &mut authority);
+    fs::write(directory.get_manifest_path(), first_manifest).unwrap();
+    for (id, store) in stores {
+        fs::write(
+            directory
+                .get_data_path(id)
+                .join("manifest-updates/5.update"),
+            "corrupt",
+        )
+        .unwrap();
+        let restarted = open_store(&directory, id);
+        assert_eq!(restarted.get_log_revision(), 21);
+        assert_eq!(restarted.get_node_manifest(), store.get_node_manifest());
+        assert_eq!(restarted.get_manifest(), store.get_manifest());
+        assert_eq!(
+            restarted.get_operator_key_history(),
+            store.get_operator_key_history()
+        );
+        assert!(restarted.read_update(5).is_err());
+        assert_eq!(open_store(&directory, id).get_log_revision(), 4);
+    }
+}
+
+#[test]
+fn checkpoint_is_ignored_if_it_is_damaged_or_ahead_of_the_log_or_of_another_installation() {
+    let (_temporary, directory, mut authority) = create_authority(&build_specification(6, None));
+    let [_, (id, store)] = store_many_revisions(&directory, &mut authority);
+    let log_path = directory.get_data_path(id).join("manifest-updates");
+    let intact = fs::read(log_path.join("checkpoint")).unwrap();
+    let mut damaged = intact.clone();
+    // It is in the fleet's id.
+    damaged[40] ^= 1;
+    fs::write(log_path.join("checkpoint"), damaged).unwrap();
+    let restarted = open_store(&directory, id);
+    assert_eq!(restarted.get_node_manifest(), store.get_node_manifest());
+    assert!(
+        restarted.has_unstored_updates(),
+        "the replay makes a new checkpoint due"
+    );
+
+    fs::write(log_path.join("checkpoint"), intact).unwrap();
+    let installed = authority
+        .get_manifest()
+        .build_node_manifest(NodeId(1))
+        .unwrap();
+    let other = ManifestStore::open_site(installed.clone(), &directory.get_data_path(id));
+    assert_eq!(other.get_node_manifest(), installed);
+
+    (11..=21)
+        .for_each(|revision| fs::remove_file(log_path.join(format!("{revision}.update"))).unwrap());
+    assert_eq!(
+        open_store(&directory, id)
+            .get_node_manifest()
+            .parameters
+            .revision,
+        10
+    );
 }
