@@ -11,7 +11,8 @@ use nexbridge_settlement::{
 };
 use nexbridge_types::NodeId;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Serialize, Serializer};
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
@@ -211,21 +212,41 @@ pub fn build_record_rows(
     rows
 }
 
-pub fn write_rows(
-    rows: &[impl Serialize],
+pub fn write_rows<R: Serialize>(rows: &[R], format: Format, output: impl Write) -> io::Result<()> {
+    stream_rows(format, output, |write_chunk| {
+        write_chunk(rows);
+        Ok(())
+    })
+}
+
+/// Writes the rows that `list_rows` passes to its argument, as they come.
+pub fn stream_rows<R: Serialize, E: From<io::Error>>(
     format: Format,
     mut output: impl Write,
-) -> io::Result<()> {
+    list_rows: impl FnOnce(&mut dyn FnMut(&[R])) -> Result<(), E>,
+) -> Result<(), E> {
+    let write_all = |write_row: &mut dyn FnMut(&R) -> io::Result<()>| {
+        let mut outcome = Ok(());
+        list_rows(&mut |rows| {
+            if outcome.is_ok() {
+                outcome = rows.iter().try_for_each(&mut *write_row);
+            }
+        })?;
+        outcome.map_err(E::from)
+    };
     match format {
         Format::Csv => {
             let mut writer = csv::Writer::from_writer(output);
-            rows.iter().try_for_each(|row| writer.serialize(row))?;
-            writer.flush()
+            write_all(&mut |row| Ok(writer.serialize(row)?))?;
+            Ok(writer.flush()?)
         }
         Format::Json => {
-            serde_json::to_writer_pretty(&mut output, rows)?;
+            let mut serializer = serde_json::Serializer::pretty(&mut output);
+            let mut array = serializer.serialize_seq(None).map_err(io::Error::from)?;
+            write_all(&mut |row| Ok(array.serialize_element(row)?))?;
+            array.end().map_err(io::Error::from)?;
             writeln!(output)?;
-            output.flush()
+            Ok(output.flush()?)
         }
     }
 }

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use nexbridge_fleet::files::read_secret_key;
 use nexbridge_ledger::bill::BilledEntries;
-use nexbridge_ledger::export::{self, write_rows};
+use nexbridge_ledger::export::{self, stream_rows, write_rows};
 use nexbridge_ledger::member_statement::sign_month;
 use nexbridge_ledger::supplement::UnfiledDetail;
 use nexbridge_ledger::v1::find_migration_problem;
@@ -134,7 +134,6 @@ pub fn write_export(arguments: &ExportArguments, output: impl Write) -> Result<(
         .unwrap_or(Selection::All);
     let intervals = selection.get_intervals(identity.schedule)?;
     let v1_view = reader.read_v1_view(&intervals)?;
-    let mut entries = reader.read_entries(&intervals)?;
     if reader.has_gap(&intervals)? {
         log::warn!("the site has not fetched all its receipts from the gateways yet");
     }
@@ -142,36 +141,52 @@ pub fn write_export(arguments: &ExportArguments, output: impl Write) -> Result<(
         log::warn!("{problem}");
     }
     let format = arguments.format.into();
-    Ok(match arguments.content {
+    let has_entries = || {
+        let mut has_entries = false;
+        (reader.visit_entries(&intervals, |entries| has_entries |= !entries.is_empty()))
+            .map(|()| has_entries)
+    };
+    match arguments.content {
         Content::Months => {
-            entries.retain(|entry| intervals.contains(&entry.interval));
             let mut saved = v1_view.map_or(Vec::new(), |view| view.list_saved_amounts());
-            saved.extend(export::list_saved_amounts(&entries));
-            write_rows(&export::build_month_rows(identity, saved), format, output)
+            reader.visit_entries(&intervals, |mut entries| {
+                entries.retain(|entry| intervals.contains(&entry.interval));
+                saved.extend(export::list_saved_amounts(&entries));
+            })?;
+            Ok(write_rows(
+                &export::build_month_rows(identity, saved),
+                format,
+                output,
+            )?)
         }
-        Content::Intervals => {
-            let mut rows = v1_view.map_or(Vec::new(), |view| view.build_interval_rows());
-            rows.extend(export::build_interval_rows(identity, &entries, &intervals));
-            write_rows(&rows, format, output)
-        }
-        Content::Positions => {
-            let rows = export::build_position_rows(identity, &entries, &intervals);
-            write_rows(&rows, format, output)
-        }
-        Content::Records if !entries.is_empty() => {
+        Content::Intervals => stream_rows(format, output, |write_chunk| {
+            write_chunk(&v1_view.map_or(Vec::new(), |view| view.build_interval_rows()));
+            Ok(reader.visit_entries(&intervals, |entries| {
+                write_chunk(&export::build_interval_rows(identity, &entries, &intervals))
+            })?)
+        }),
+        Content::Positions => stream_rows(format, output, |write_chunk| {
+            Ok(reader.visit_entries(&intervals, |entries| {
+                write_chunk(&export::build_position_rows(identity, &entries, &intervals))
+            })?)
+        }),
+        Content::Records if has_entries()? => {
             if v1_view.is_some_and(|view| !view.is_empty()) {
                 log::warn!(
                     "the records of release 0.1.0 have other columns; use --content v1-records"
                 );
             }
-            let rows = export::build_record_rows(&entries, &intervals);
-            write_rows(&rows, format, output)
+            stream_rows(format, output, |write_chunk| {
+                Ok(reader.visit_entries(&intervals, |entries| {
+                    write_chunk(&export::build_record_rows(&entries, &intervals))
+                })?)
+            })
         }
         Content::Records | Content::V1Records => {
             let rows = v1_view.map_or(Vec::new(), |view| view.build_record_rows());
-            write_rows(&rows, format, output)
+            Ok(write_rows(&rows, format, output)?)
         }
-    }?)
+    }
 }
 
 pub fn write_signed_statement(arguments: &SignArguments, mut output: impl Write) -> Result<()> {
