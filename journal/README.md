@@ -80,6 +80,8 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Bulk links for settlement's traffic between gateways](bulk-links.md)
 - [One signature per batch of acknowledgements, and one rule for signatures](batch-certificates.md)
 - [Inlets and backlog notices](inlets.md)
+- [An audit holds a few sites at a time](streaming-audit.md)
+- [Which replicas a full entry site deletes](replica-pruning.md)
 - [Spreading a clearing over the time that P3 allows](spread-clearing.md)
 - [The CPU cost of an interval](settlement-cost.md)
 - [The close: what a missing or lying member does to the others](settlement-close.md)
@@ -96,6 +98,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [CPU time per site](cpu-per-site.md)
 - [Start-up of many sites on one machine](start-up.md)
 - [Manifest changes travel as a log of signed differences](manifest-updates.md)
+- [Large revisions, chunks and checkpoints](large-revisions.md)
 - [An exact diameter from bit-parallel searches, and random repair links](topology-check.md)
 - [Children end through a watchdog, and restarts wait for the drain](process-supervision.md)
 

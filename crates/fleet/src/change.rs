@@ -16,7 +16,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 #[derive(Clone, Debug)]
 pub enum Change {
-    /// An update holds about 6,000 new members.
+    /// An update holds about 7,000 new members.
     Add(Vec<Member>),
     /// Sets a site's power ratings and its weight in later periods to zero, and keeps its links.
     BeginRetirement(NodeId),
