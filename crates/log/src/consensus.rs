@@ -48,16 +48,8 @@ impl Consensus {
         context: &mut Context,
         storage: &mut impl Storage,
     ) -> io::Result<Self> {
-        let id = to_raft_id(context.own_index);
-        // A vote for itself, without being a candidate, is an abstention.
-        let node = Node::restart(
-            id,
-            Term::new(context.state.term),
-            Some(id),
-            context.state.outline.to_raft_log(),
-        );
         let mut consensus = Self {
-            node,
+            node: restart_node(context),
             deadline: now,
             pipelines: Default::default(),
             contact_times: Default::default(),
@@ -239,6 +231,7 @@ impl Consensus {
             "only the leader proposes"
         );
         let suffix = Suffix {
+            prefix: None,
             previous,
             entries: vec![Entry::Command(command)],
         };
@@ -267,6 +260,23 @@ impl Consensus {
                 if nonce == self.read_nonce && context.membership.contains_term(reply.term) =>
             {
                 self.read_replies.insert_reply(peer, reply)
+            }
+            Body::Append {
+                term,
+                suffix:
+                    Suffix {
+                        prefix: Some(ref prefix),
+                        ..
+                    },
+                ..
+            } if term >= context.state.term && context.membership.contains_term(term) => {
+                let is_replaced = context.install_prefix(prefix, storage)?;
+                if is_replaced {
+                    // No stored entry may have a later term than the replica.
+                    context.state.term = term;
+                    storage.write_state(&context.state)?;
+                    self.node = restart_node(context);
+                }
             }
             Body::AppendReceived { is_appended } => {
                 self.pipelines[usize::from(peer)].handle_received(is_appended);
@@ -345,7 +355,7 @@ impl Consensus {
                     self.send_message(peer, &message, true, context, storage)?
                 }
                 Action::SaveCurrentTerm | Action::SaveVotedFor | Action::AppendLogEntries(_) => {}
-                Action::InstallSnapshot(_) => unreachable!("the log is never compacted"),
+                Action::InstallSnapshot(_) => unreachable!("the outline is never compacted"),
             }
         }
         let voter_bits = context.state.outline.get_voters().get_union().0;
@@ -422,7 +432,7 @@ impl Consensus {
         {
             let suffix = context.read_suffix(storage, previous_index, last_position.index)?;
             // The first command is damaged. The reply to a later heartbeat repeats the attempt.
-            if suffix.entries.is_empty() {
+            if suffix.is_empty() {
                 break;
             }
             let last_index = suffix.get_last_position().index;
@@ -487,6 +497,17 @@ impl Consensus {
         context.send(peer, body);
         Ok(())
     }
+}
+
+fn restart_node(context: &Context) -> Node {
+    let id = to_raft_id(context.own_index);
+    // A vote for itself, without being a candidate, is an abstention.
+    Node::restart(
+        id,
+        Term::new(context.state.term),
+        Some(id),
+        context.state.outline.to_raft_log(),
+    )
 }
 
 fn to_raft_message(peer: u8, body: &Body) -> Option<Message> {

@@ -5,7 +5,9 @@
 //! [`Replica`] takes the newest log and the highest term among all gateways before it takes part.
 //! `journal/gateway-log.md` has the argument and the alternatives.
 //!
-//! The log is never compacted, because it is also the archive of the receipts.
+//! A [`Snapshot`] replaces the commands of a committed prefix. Commands and snapshots may name data outside the log.
+//! The caller then delays a message until it has stored what its [`Message::list_payloads`] name, so that data is on
+//! every disk that has the entry.
 
 mod consensus;
 mod context;
@@ -19,13 +21,15 @@ mod recovery;
 mod repair;
 mod replica;
 mod resumption;
+mod snapshot;
 mod storage;
 mod voters;
 
-pub use message::{Message, Transmit};
+pub use message::{Message, Payload, Transmit};
 pub use outline::{Outline, Position};
 pub use read_index::ReadIndex;
 pub use replica::{Replica, State};
+pub use snapshot::Snapshot;
 pub use storage::{DamagedCommand, DurableState, MemoryStorage, Storage};
 pub use voters::is_quorum;
 

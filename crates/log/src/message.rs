@@ -3,6 +3,7 @@
 use crate::Membership;
 use crate::outline::{Marker, Position};
 use crate::read_index::ReadReply;
+use crate::snapshot::CompactedPrefix;
 use crate::storage::Incarnation;
 use crate::voters::Voters;
 use nexbridge_types::GatewaySet;
@@ -12,6 +13,33 @@ use serde::{Deserialize, Serialize};
 /// must those from the old one not arrive after those from the new one, which a link's sessions ensure.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Message(pub(crate) Body);
+
+/// What the receiver of a message may store.
+#[derive(Clone, Copy, Debug)]
+pub enum Payload<'a> {
+    Command(&'a [u8]),
+    /// The index and the content of a [`crate::Snapshot`]. The receiver needs it only if its own is older.
+    Snapshot(u64, &'a [u8]),
+}
+
+impl Message {
+    pub fn list_payloads(&self) -> Vec<Payload<'_>> {
+        let (Body::Append { suffix, .. }
+        | Body::Fetched(_, suffix)
+        | Body::RepairReply(Some(suffix))) = &self.0
+        else {
+            return Vec::new();
+        };
+        let snapshot = (suffix.prefix.as_ref()).map(|prefix| {
+            Payload::Snapshot(prefix.outline.get_last_position().index, &prefix.content)
+        });
+        let commands = suffix.entries.iter().filter_map(|entry| match entry {
+            Entry::Marker(_) => None,
+            Entry::Command(command) => Some(Payload::Command(command)),
+        });
+        snapshot.into_iter().chain(commands).collect()
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Transmit {
@@ -26,7 +54,7 @@ pub struct Transmit {
 impl Transmit {
     pub(crate) fn new(peer: u8, body: Body) -> Self {
         let is_reliable = match &body {
-            Body::Append { suffix, .. } => !suffix.entries.is_empty(),
+            Body::Append { suffix, .. } => !suffix.is_empty(),
             Body::Status(_)
             | Body::Fetch(_)
             | Body::Fetched(..)
@@ -136,6 +164,8 @@ impl Status {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Suffix {
+    /// It ends at `previous`, and replaces the requested commands that the sender no longer has.
+    pub prefix: Option<Box<CompactedPrefix>>,
     pub previous: Position,
     pub entries: Vec<Entry>,
 }
@@ -156,6 +186,10 @@ impl Entry {
 }
 
 impl Suffix {
+    pub fn is_empty(&self) -> bool {
+        self.prefix.is_none() && self.entries.is_empty()
+    }
+
     /// Returns the bytes of its commands.
     pub fn compute_length(&self) -> usize {
         let get_length = |entry: &Entry| match entry {

@@ -6,7 +6,8 @@
 //! A state with more messages can do all that one with fewer can, so the latter is skipped.
 
 use crate::message::Body;
-use crate::{Membership, MemoryStorage, Message, Position, Replica, State};
+use crate::snapshot::get_snapshot_index;
+use crate::{Membership, MemoryStorage, Message, Position, Replica, Snapshot, State, Storage};
 use nexbridge_types::{GatewaySet, Instant};
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -36,6 +37,10 @@ struct Budget {
     /// A leader changes the voters at a heartbeat.
     heartbeat_count: u8,
     read_count: u8,
+    /// A replica replaces its committed commands with a snapshot.
+    snapshot_count: u8,
+    /// Whether g2 starts without a committed command, which the others have replaced with a snapshot.
+    is_compacted: bool,
     /// Whether the disk is lost only after some gateway has committed the second revision's voters.
     is_disk_loss_late: bool,
 }
@@ -96,21 +101,84 @@ impl World {
             min_read_index: 0,
         };
         world.replicas[0].confirm_membership();
-        for index in GatewaySet(revisions[0])
-            .iterate_indexes()
-            .chain([0])
-            .map(usize::from)
-        {
-            world.expire_timer(index);
-            while let Some((_, envelope)) = world.messages.pop_first() {
-                world.deliver_message(&envelope);
+        let founders = Vec::from_iter(GatewaySet(revisions[0]).iterate_indexes().map(usize::from));
+        let is_running =
+            |replica: &Replica| matches!(replica.get_state(Instant(0)), State::Running { .. });
+        for &index in &founders {
+            while !is_running(&world.replicas[index]) {
+                world.run_timer_to_quiescence(index);
             }
         }
+        // The election, and a heartbeat that makes up for any order of its messages.
+        (0..2).for_each(|_| world.run_timer_to_quiescence(0));
+        let last_index = world.replicas[0].get_outline().get_last_position().index;
+        assert!(
+            (founders.iter()).all(|index| world.replicas[*index].get_commit_index() == last_index)
+        );
         assert!(world.replicas[0].get_leader_term().is_some());
         for index in GatewaySet(revisions[1] & !revisions[0]).iterate_indexes() {
             world.expire_timer(index.into());
         }
+        if budget.is_compacted {
+            world.commit_and_compact_command();
+        }
         world
+    }
+
+    fn run_timer_to_quiescence(&mut self, index: usize) {
+        self.expire_timer(index);
+        while let Some((_, envelope)) = self.messages.pop_first() {
+            self.deliver_message(&envelope);
+        }
+    }
+
+    fn commit_and_compact_command(&mut self) {
+        self.replicas[0]
+            .propose(Instant(0), Vec::new(), &mut self.disks[0])
+            .unwrap();
+        self.finish_step(0);
+        while let Some((_, envelope)) = self.messages.pop_first() {
+            if envelope.1 != 2 {
+                self.deliver_message(&envelope);
+            }
+        }
+        (0..2).for_each(|index| self.take_snapshot(index));
+        // The new session has lost the command, and the heartbeat's reply asks for it.
+        self.replicas[0].handle_new_session(Instant(0), 2);
+        self.expire_timer(0);
+    }
+
+    fn take_snapshot(&mut self, index: usize) {
+        let replica = &self.replicas[index];
+        let position = replica
+            .get_outline()
+            .get_position(replica.get_commit_index());
+        let content = position.index.to_le_bytes().to_vec();
+        self.disks[index]
+            .write_snapshot(Snapshot { position, content })
+            .unwrap();
+    }
+
+    /// Every command is on the disk or in its snapshot, which has the state of a committed entry.
+    fn check_snapshot(&self, index: usize) {
+        let (disk, outline) = (&self.disks[index], self.replicas[index].get_outline());
+        if let Some(Snapshot { position, content }) = disk.get_snapshot() {
+            assert!(
+                outline.contains(*position),
+                "the log lacks its snapshot's entry"
+            );
+            assert!(
+                position.index <= self.committed.0.index
+                    && *content == position.index.to_le_bytes(),
+                "a snapshot is not the state of a committed entry"
+            );
+        }
+        for log_index in get_snapshot_index(disk) + 1..=outline.get_last_position().index {
+            assert!(
+                !outline.is_command(log_index) || disk.read_command(log_index).is_ok(),
+                "command {log_index} is missing"
+            );
+        }
     }
 
     fn expire_timer(&mut self, index: usize) {
@@ -159,6 +227,7 @@ impl World {
 
     fn finish_step(&mut self, index: usize) {
         self.check_invariants(index);
+        self.check_snapshot(index);
         while let Some(transmit) = self.replicas[index].poll_transmit() {
             let is_immediate = matches!(
                 transmit.message.0,
@@ -256,6 +325,14 @@ impl World {
                     world.expire_timer(index);
                 });
             }
+            if self.budget.snapshot_count > 0
+                && replica.get_commit_index() > get_snapshot_index(&self.disks[index])
+            {
+                add(&|world| {
+                    world.budget.snapshot_count -= 1;
+                    world.take_snapshot(index);
+                });
+            }
             if self.budget.read_count > 0 {
                 add(&|world| {
                     world.budget.read_count -= 1;
@@ -332,6 +409,7 @@ impl World {
         (
             self.budget,
             &self.former_disks,
+            Vec::from_iter(self.disks.iter().map(Storage::get_snapshot)),
             self.committed,
             &self.leaders,
             self.memberships,
@@ -347,6 +425,7 @@ fn explore_states(budget: Budget, revisions: Revisions) -> usize {
     let start = World::new(budget, revisions);
     let mut has_final_voters = false;
     let mut max_pipeline_depth = 0;
+    let mut has_installed_snapshot = false;
     let backups = start.disks.clone();
     let is_subset = |a: &[u64], b: &[u64]| {
         a.len() <= b.len() && a.iter().all(|key| b.binary_search(key).is_ok())
@@ -367,6 +446,8 @@ fn explore_states(budget: Budget, revisions: Revisions) -> usize {
         }
         state_count += 1;
         has_final_voters |= world.has_final_voters();
+        has_installed_snapshot |= world.budget.snapshot_count == budget.snapshot_count
+            && world.disks[2].get_snapshot().is_some();
         max_pipeline_depth = (world.replicas.iter().map(Replica::get_pipeline_depth))
             .fold(max_pipeline_depth, usize::max);
         for next in successors {
@@ -384,6 +465,7 @@ fn explore_states(budget: Budget, revisions: Revisions) -> usize {
         "no execution commits the voters {:#b}",
         revisions[1]
     );
+    assert_eq!(has_installed_snapshot, budget.is_compacted);
     assert!(
         max_pipeline_depth >= budget.proposal_count.into(),
         "no execution has all {} proposals in flight",
@@ -420,6 +502,34 @@ fn several_appends_in_flight_change_no_committed_entry() {
     };
     let state_count = explore_states(budget, [0b111; 2]);
     println!("{state_count} states");
+}
+
+/// `NEXBRIDGE_LOG_SNAPSHOT_BUDGET=1,1,0,1,1` sets the numbers of proposals, elections, restarts, bad disks and
+/// further snapshots.
+#[test]
+fn snapshots_change_no_committed_entry_and_lose_no_command() {
+    let budgets = std::env::var("NEXBRIDGE_LOG_SNAPSHOT_BUDGET")
+        .unwrap_or("0,0,0,1,0 1,0,0,0,1 0,1,0,0,0 0,0,1,0,0".into());
+    for budget in budgets.split(' ') {
+        let counts = Vec::from_iter(budget.split(',').map(|count| count.parse().unwrap()));
+        let [
+            proposal_count,
+            election_count,
+            restart_count,
+            disk_loss_count,
+            snapshot_count,
+        ] = counts.try_into().unwrap();
+        let faults = Budget {
+            proposal_count,
+            election_count,
+            restart_count,
+            disk_loss_count,
+            snapshot_count,
+            is_compacted: true,
+            ..Budget::default()
+        };
+        println!("{budget}: {} states", explore_states(faults, [0b111; 2]));
+    }
 }
 
 fn explore_voter_change(revisions: Revisions, faults: Budget) {

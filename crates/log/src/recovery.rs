@@ -231,6 +231,13 @@ impl Recovery {
         if peer != *source || answered != *fetch {
             return Ok(());
         }
+        if let Some(prefix) = &suffix.prefix {
+            // The source has begun a generation that this replica's manifest lacks.
+            if suffix.previous.term >> 32 > u64::from(context.membership.generation) {
+                return Ok(());
+            }
+            context.install_prefix(prefix, storage)?;
+        }
         let state = &mut context.state;
         // A bound that both logs contain is their last common position, so only conflicting entries are replaced.
         if state.outline.contains(suffix.previous) {
@@ -256,12 +263,15 @@ impl Recovery {
         else {
             unreachable!("the caller has checked the step");
         };
-        let last_position = fetch.target;
-        if !context.state.outline.contains(last_position) {
+        if !context.state.outline.contains(fetch.target) {
             context.send(source, Body::Fetch(fetch));
             self.deadline = now + self.fetch_timeout;
             return Ok(());
         }
+        // The source's snapshot may be newer than its answer to the probe.
+        let last_position = (storage.get_snapshot().map(|snapshot| snapshot.position))
+            .filter(|position| context.state.outline.contains(*position))
+            .map_or(fetch.target, |position| position.max(fetch.target));
         // Every replica that begins a generation has copied the same log, and appends the same entries.
         let first_term = context.membership.get_first_term();
         let voters = Marker::Voters {
@@ -274,7 +284,7 @@ impl Recovery {
         } else {
             &[]
         };
-        context.state.term = term.max(first_term);
+        context.state.term = term.max(first_term).max(last_position.term);
         context.state.is_recovered = true;
         self.step = Step::Finished;
         context

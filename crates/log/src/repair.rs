@@ -5,6 +5,7 @@
 use crate::context::Context;
 use crate::message::{Body, Entry, Fetch, Suffix};
 use crate::outline::Position;
+use crate::snapshot::get_snapshot_index;
 use crate::storage::{DamagedCommand, Storage, catch_damage};
 use nexbridge_types::{GatewaySet, Instant};
 use rand::seq::IteratorRandom;
@@ -79,7 +80,7 @@ impl Context {
             return Ok(None);
         }
         let suffix = self.read_suffix(storage, previous_index, target.index)?;
-        Ok(Some(suffix).filter(|suffix| !suffix.entries.is_empty()))
+        Ok(Some(suffix).filter(|suffix| !suffix.is_empty()))
     }
 
     pub fn answer_fetch(
@@ -123,9 +124,12 @@ impl Context {
         else {
             return Ok(());
         };
+        if let Some(prefix) = &suffix.prefix {
+            self.install_prefix(prefix, storage)?;
+        }
         for (index, entry) in (suffix.previous.index + 1..).zip(&suffix.entries) {
             if let Entry::Command(command) = entry
-                && catch_damage(storage.read_command(index))?.is_err()
+                && self.measure_entry(index, storage)?.is_none()
             {
                 storage.write_command(index, command)?;
             }
@@ -154,6 +158,7 @@ impl Context {
             && scanned_length < MAX_SCAN_LENGTH
             && let Some((end, index)) = self.repair.unchecked.pop_last()
         {
+            let index = index.max(get_snapshot_index(storage));
             match self.measure_entry(index, storage)? {
                 Some(length) => scanned_length += length,
                 None => drop(self.repair.damaged.insert(index, end)),
@@ -166,9 +171,13 @@ impl Context {
         Ok(())
     }
 
+    fn needs_command(&self, index: u64, storage: &impl Storage) -> bool {
+        self.state.outline.is_command(index) && index > get_snapshot_index(storage)
+    }
+
     /// See [`crate::Replica::verify_entry`].
     pub fn verify_entry(&mut self, index: u64, storage: &impl Storage) -> io::Result<usize> {
-        if !self.state.outline.is_command(index) {
+        if !self.needs_command(index, storage) {
             return Ok(0);
         }
         match catch_damage(storage.read_command(index))? {
@@ -182,7 +191,7 @@ impl Context {
 
     /// Returns the length of the command at `index`, 0 if there is none, and `None` if it is damaged.
     fn measure_entry(&self, index: u64, storage: &impl Storage) -> io::Result<Option<usize>> {
-        if !self.state.outline.is_command(index) {
+        if !self.needs_command(index, storage) {
             return Ok(Some(0));
         }
         let command = catch_damage(storage.read_command(index))?;

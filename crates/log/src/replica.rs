@@ -262,9 +262,7 @@ impl Replica {
             return Ok(());
         }
         let appended_position = match &message.0 {
-            Body::Append { suffix, .. } if !suffix.entries.is_empty() => {
-                Some(suffix.get_last_position())
-            }
+            Body::Append { suffix, .. } if !suffix.is_empty() => Some(suffix.get_last_position()),
             _ => None,
         };
         match (message.0, &mut self.phase) {
@@ -326,6 +324,22 @@ impl Replica {
             context.send(peer, Body::AppendReceived { is_appended });
         }
         self.advance_phase(now, storage)
+    }
+
+    /// Takes a message whose [`Message::list_payloads`] name data that no gateway has supplied. Its sender or this
+    /// replica then starts the transfer again.
+    pub fn discard_message(&mut self, now: Instant, peer: u8, message: Message) {
+        let context = &mut self.context;
+        match (message.0, &mut self.phase) {
+            (Body::Append { .. }, _) => {
+                context.send(peer, Body::AppendReceived { is_appended: false })
+            }
+            (Body::RepairReply(_), _) => context.repair.busy_peers.0 &= !(1 << peer),
+            (Body::Fetched(..), Phase::Recovering(recovery)) => {
+                recovery.handle_new_session(now, peer, context)
+            }
+            _ => {}
+        }
     }
 
     /// Does nothing before [`Self::poll_timeout`].

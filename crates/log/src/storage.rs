@@ -3,6 +3,7 @@
 use crate::MAX_COMMAND_LENGTH;
 use crate::message::{Entry, Suffix};
 use crate::outline::Outline;
+use crate::snapshot::{CompactedPrefix, Snapshot, get_snapshot_index};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
@@ -59,17 +60,25 @@ pub trait Storage {
 
     fn write_state(&mut self, state: &DurableState) -> io::Result<()>;
 
-    /// May fail with a [`DamagedCommand`].
+    /// May fail with a [`DamagedCommand`], which is also the result for a command that a snapshot has replaced.
     fn read_command(&self, index: u64) -> io::Result<Vec<u8>>;
 
     /// Replaces any earlier command at `index`.
     fn write_command(&mut self, index: u64, command: &[u8]) -> io::Result<()>;
+
+    /// Returns the newest one. The storage may drop the commands that it covers.
+    fn get_snapshot(&self) -> Option<&Snapshot>;
+
+    /// Takes another replica's newer snapshot. The stored commands that it covers may be those of another log, so
+    /// the storage must drop them.
+    fn write_snapshot(&mut self, snapshot: Snapshot) -> io::Result<()>;
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct MemoryStorage {
     state: DurableState,
     commands: BTreeMap<u64, Vec<u8>>,
+    snapshot: Option<Snapshot>,
     pub is_current: bool,
 }
 
@@ -106,6 +115,16 @@ impl Storage for MemoryStorage {
         self.commands.insert(index, command.to_vec());
         Ok(())
     }
+
+    fn get_snapshot(&self) -> Option<&Snapshot> {
+        self.snapshot.as_ref()
+    }
+
+    fn write_snapshot(&mut self, snapshot: Snapshot) -> io::Result<()> {
+        self.remove_commands(0..snapshot.position.index + 1);
+        self.snapshot = Some(snapshot);
+        Ok(())
+    }
 }
 
 impl DurableState {
@@ -114,7 +133,7 @@ impl DurableState {
     }
 
     /// Returns as many entries after `previous_index`, up to `last_index`, as fit one message, and the damaged
-    /// command that ends them early.
+    /// command that ends them early. If the snapshot covers that command, the result is the snapshot.
     pub(crate) fn read_suffix(
         &self,
         storage: &impl Storage,
@@ -122,6 +141,7 @@ impl DurableState {
         last_index: u64,
     ) -> io::Result<(Suffix, Option<DamagedCommand>)> {
         let mut suffix = Suffix {
+            prefix: None,
             previous: self.outline.get_position(previous_index),
             entries: Vec::new(),
         };
@@ -136,6 +156,9 @@ impl DurableState {
                 None => {
                     let command = match catch_damage(storage.read_command(index))? {
                         Ok(command) => command,
+                        Err(_) if index <= get_snapshot_index(storage) => {
+                            return Ok((self.build_snapshot_suffix(storage), None));
+                        }
                         Err(damage) => return Ok((suffix, Some(damage))),
                     };
                     length += command.len();
@@ -144,6 +167,18 @@ impl DurableState {
             });
         }
         Ok((suffix, None))
+    }
+
+    fn build_snapshot_suffix(&self, storage: &impl Storage) -> Suffix {
+        let snapshot = storage
+            .get_snapshot()
+            .expect("the caller has checked its index");
+        let prefix = CompactedPrefix::new(&self.outline, snapshot);
+        Suffix {
+            previous: prefix.outline.get_last_position(),
+            prefix: Some(Box::new(prefix)),
+            entries: Vec::new(),
+        }
     }
 
     /// Replaces everything after `previous_index` with `entries`.

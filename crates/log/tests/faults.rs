@@ -1,16 +1,23 @@
 //! Runs replicas under seeded faults. Any message may arrive late, also after a restart of either end.
 
 use nexbridge_log::{
-    MAX_COMMAND_LENGTH, Membership, MemoryStorage, Message, Replica, State, Storage,
+    MAX_COMMAND_LENGTH, Membership, MemoryStorage, Message, Replica, Snapshot, State, Storage,
 };
 use nexbridge_types::service::MAX_RELIABLE_MESSAGE_LENGTH;
 use nexbridge_types::{GatewaySet, Instant};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_millis(50);
+
+fn compute_state(entries: &[Option<Vec<u8>>]) -> Vec<u8> {
+    let mut hasher = DefaultHasher::new();
+    entries.hash(&mut hasher);
+    hasher.finish().to_le_bytes().to_vec()
+}
 
 struct Cluster {
     seed: u64,
@@ -27,6 +34,10 @@ struct Cluster {
     /// Every entry that any replica has reported as committed. `None` is no command.
     committed: Vec<Option<Vec<u8>>>,
     checked_indexes: Vec<u64>,
+    /// Per tick and replica.
+    snapshot_rate: f64,
+    /// Of a message whose data outside the log no gateway supplies.
+    discard_rate: f64,
 }
 
 impl Cluster {
@@ -48,6 +59,8 @@ impl Cluster {
             delays: [Duration::ZERO; 2],
             committed: Vec::new(),
             checked_indexes: vec![0; 6],
+            snapshot_rate: 0.0,
+            discard_rate: 0.0,
         };
         (0..gateway_count).for_each(|index| cluster.restart(index));
         cluster
@@ -109,6 +122,14 @@ impl Cluster {
         let due = Vec::from_iter(self.messages.extract_if(.., |message| message.0 <= now));
         for (_, sender, receiver, message) in due {
             if let Some(replica) = &mut self.replicas[usize::from(receiver)] {
+                if self.discard_rate > 0.0
+                    && !message.list_payloads().is_empty()
+                    && self.rng.random_bool(self.discard_rate)
+                {
+                    replica.discard_message(now, sender, message);
+                    continue;
+                }
+
                 replica
                     .handle_message(now, sender, message, &mut self.disks[usize::from(receiver)])
                     .unwrap();
@@ -141,6 +162,22 @@ impl Cluster {
                         .push((arrival, slot as u8, transmit.peer, transmit.message));
                 }
             }
+            if let Some(Snapshot { position, content }) = disk.get_snapshot() {
+                assert!(
+                    replica.get_outline().contains(*position),
+                    "seed {}",
+                    self.seed
+                );
+                if position.index > self.checked_indexes[slot] {
+                    let expected = compute_state(&self.committed[..position.index as usize]);
+                    assert_eq!(
+                        *content, expected,
+                        "seed {}: snapshot of g{slot}",
+                        self.seed
+                    );
+                    self.checked_indexes[slot] = position.index;
+                }
+            }
             for index in self.checked_indexes[slot] + 1..=replica.get_commit_index() {
                 let entry = replica
                     .get_outline()
@@ -155,7 +192,15 @@ impl Cluster {
                     None => self.committed.push(entry),
                 }
             }
-            self.checked_indexes[slot] = replica.get_commit_index();
+            let index = self.checked_indexes[slot].max(replica.get_commit_index());
+            self.checked_indexes[slot] = index;
+            if self.snapshot_rate > 0.0 && self.rng.random_bool(self.snapshot_rate) {
+                let snapshot = Snapshot {
+                    position: replica.get_outline().get_position(index),
+                    content: compute_state(&self.committed[..index as usize]),
+                };
+                disk.write_snapshot(snapshot).unwrap();
+            }
         }
     }
 
@@ -169,6 +214,7 @@ impl Cluster {
     #[track_caller]
     fn assert_progress(&mut self) {
         self.fault_rate = 0.0;
+        self.discard_rate = 0.0;
         self.run_for(25);
         let minimum = self.committed.len() as u64;
         assert!(
@@ -195,6 +241,10 @@ fn committed_entries_survive_restarts_and_one_bad_disk_at_a_time() {
         let mut cluster = Cluster::new(seed, gateway_count);
         cluster.assert_progress();
         cluster.fault_rate = cluster.rng.random_range(0.0..0.4);
+        if seed % 2 == 1 {
+            cluster.snapshot_rate = 0.02;
+            cluster.discard_rate = cluster.fault_rate / 2.0;
+        }
         let mut backups = cluster.disks.clone();
         let mut bad_disk = None;
         for _ in 0..3000 {
@@ -517,6 +567,28 @@ fn emptied_gateway_recovers_from_two_that_have_lost_different_commands() {
         cluster.assert_progress();
         assert_eq!(cluster.count_unreadable_commands(0), 0);
     }
+}
+
+#[test]
+fn snapshot_replaces_damaged_commands_that_the_others_have_compacted() {
+    let mut cluster = Cluster::new(16, 3);
+    cluster.assert_progress();
+    for disk in &mut cluster.disks[1..3] {
+        let position = disk.read_state().unwrap().get_outline().get_position(60);
+        let content = compute_state(&cluster.committed[..60]);
+        disk.write_snapshot(Snapshot { position, content }).unwrap();
+    }
+    cluster.disks[0].remove_commands(10..20);
+    let result = cluster.disks[0].read_command(15);
+    let replica = cluster.replicas[0].as_mut().unwrap();
+    assert_eq!(replica.repair_damage(result).unwrap(), None);
+    cluster.run_for(3);
+    assert_eq!(
+        cluster.disks[0].get_snapshot(),
+        cluster.disks[1].get_snapshot()
+    );
+    let replica = cluster.replicas[0].as_ref().unwrap();
+    assert_eq!(replica.iterate_damaged_indexes().count(), 0);
 }
 
 #[test]
