@@ -122,11 +122,15 @@ fn receipts_survive_an_old_an_empty_and_a_corrupt_gateway_disk() {
         fs::write(path.join("settlement/pool.sqlite"), [0x5a; 8192]).unwrap();
     });
     extend_history(&fleet, 2, &mut history);
-    assert!(
-        fleet
-            .get_path("fleet/data/g0/settlement/archive/period-0.sqlite")
-            .exists()
-    );
+    wait_until("g0 has archived a segment of period 0", || {
+        let entries = fs::read_dir(fleet.get_path("fleet/data/g0/settlement/archive"));
+        let mut names = entries
+            .into_iter()
+            .flatten()
+            .flatten()
+            .map(|entry| entry.file_name());
+        names.any(|name| name.to_string_lossy().starts_with("period-0."))
+    });
     assert!(history.iter().any(|saved| saved.matched_links != 0));
 
     // With g2 lost, a restart of the others needs no waiver, but an old disk does.

@@ -7,10 +7,10 @@
 //! a batch. A gateway that lacks a batch or its signatures falls back to signatures on the single acknowledgement.
 
 use super::book::Decision;
-use super::store::Store;
+use super::store::{ReceiptRow, Store, Unavailable};
 use super::tables::{
-    ACKNOWLEDGEMENT_SIGNATURES, BATCH_KEYS, BATCH_SIGNATURES, BATCHES, Batch, HEADER_SIGNATURES,
-    HEADERS, Key, StoredSignature, Table, read_decided_receipt,
+    ACKNOWLEDGEMENT_SIGNATURES, BATCH_SIGNATURES, BATCHES, Batch, HEADER_SIGNATURES, HEADERS, Key,
+    LocalTable, StoredSignature,
 };
 use crate::merkle::{build_path, compute_signed_root, hash_leaf};
 use crate::{Acknowledgement, Certified, Header, Interval, Sequence};
@@ -36,24 +36,8 @@ pub(super) enum Subject {
 /// A subject with the bytes to sign.
 pub(super) type Unsigned = (Subject, Vec<u8>);
 
-pub(super) trait Certifiable: Signable + Copy {
-    fn get_subject(&self) -> Subject;
-}
-
-impl Certifiable for Header {
-    fn get_subject(&self) -> Subject {
-        Subject::Header(self.interval)
-    }
-}
-
-impl Certifiable for Acknowledgement {
-    fn get_subject(&self) -> Subject {
-        Subject::Acknowledgement(self.site, self.sequence)
-    }
-}
-
 impl Subject {
-    fn locate_signatures(self) -> (Table<Vec<StoredSignature>>, Key) {
+    fn locate_signatures(self) -> (LocalTable<Vec<StoredSignature>>, Key) {
         match self {
             Self::Header(interval) => (HEADER_SIGNATURES, [interval, 0]),
             Self::Acknowledgement(site, sequence) => {
@@ -63,14 +47,17 @@ impl Subject {
         }
     }
 
-    /// Returns `None` unless this gateway has applied the subject.
+    /// Returns `None` unless this gateway has applied the subject, and can read it.
     pub fn read_unsigned(self, store: &impl Store) -> io::Result<Option<Unsigned>> {
         let bytes = match self {
             Self::Header(interval) => {
                 (HEADERS.get(store, [interval, 0])?).map(|header| header.to_signed_bytes())
             }
-            Self::Acknowledgement(site, sequence) => read_decided_receipt(store, site, sequence)?
-                .map(|row| row.acknowledgement.to_signed_bytes()),
+            Self::Acknowledgement(site, sequence) => {
+                Unavailable::catch(store.read_decided_receipt(site, sequence))?
+                    .flatten()
+                    .map(|row| row.acknowledgement.to_signed_bytes())
+            }
             Self::Batch(key) => BATCHES
                 .get(store, key)?
                 .map(|batch| batch.to_signed_bytes()),
@@ -104,21 +91,23 @@ pub(super) fn store_batches(
     for decision in decisions {
         match decision {
             Decision::Header(header) => {
-                unsigned.push((header.get_subject(), header.to_signed_bytes()))
+                unsigned.push((Subject::Header(header.interval), header.to_signed_bytes()))
             }
             Decision::Acknowledgement(acknowledgement) => acknowledgements.push(acknowledgement),
         }
     }
     for (members, batch_index) in acknowledgements.chunks(MAX_BATCH_LENGTH).zip(0..) {
         if let [only] = members {
-            unsigned.push((only.get_subject(), only.to_signed_bytes()));
+            unsigned.push((
+                Subject::Acknowledgement(only.site, only.sequence),
+                only.to_signed_bytes(),
+            ));
             continue;
         }
         // If the index wraps, the overwritten batch falls back to single signatures.
         let key = [log_index as u32, batch_index];
         let mut batch = Batch::default();
         for member in members {
-            BATCH_KEYS.put(store, [member.sequence, member.site.0], &key)?;
             batch.sites.push(member.site);
             batch.leaves.push(hash_leaf(&member.to_signed_bytes()));
         }
@@ -177,14 +166,32 @@ impl<'a, S: Store> Certifier<'a, S> {
     }
 
     /// The certificate is valid only if `incomplete_subjects` has not grown.
-    pub fn certify<T: Certifiable>(&mut self, value: T) -> io::Result<Certified<T>> {
-        let subject = value.get_subject();
-        let batch_key = match subject {
-            Subject::Acknowledgement(site, sequence) => {
-                BATCH_KEYS.get(self.store, [sequence, site.0])?
-            }
-            _ => None,
-        };
+    pub fn certify_header(&mut self, header: Header) -> io::Result<Certified<Header>> {
+        self.certify(header, Subject::Header(header.interval), None)
+    }
+
+    /// Like [`Self::certify_header`], for a decided receipt.
+    pub fn certify_receipt(&mut self, row: &ReceiptRow) -> io::Result<Certified<Acknowledgement>> {
+        let Acknowledgement { site, sequence, .. } = row.acknowledgement;
+        let batch_key = row.decision.map(|id| {
+            [
+                id.log_index as u32,
+                id.acknowledgement_index / MAX_BATCH_LENGTH as u32,
+            ]
+        });
+        self.certify(
+            row.acknowledgement,
+            Subject::Acknowledgement(site, sequence),
+            batch_key,
+        )
+    }
+
+    fn certify<T: Signable + Copy>(
+        &mut self,
+        value: T,
+        subject: Subject,
+        batch_key: Option<Key>,
+    ) -> io::Result<Certified<T>> {
         if let Some(key) = batch_key
             && let Some(certified) = self.certify_in_batch(value, key)?
         {

@@ -1,8 +1,10 @@
-//! The commands in the log. They are stored for good, so variants may only be appended.
+//! The commands in the log. They are stored, so variants may only be appended.
 
 use super::book::{ExcludedSites, ExclusionList};
+use super::claim::{Claim, PeriodSums};
 use super::prices::PriceList;
-use crate::{Acknowledgement, Commitment, Header, Interval, Receipt, Sequence, decode, encode};
+use super::store::BundleId;
+use crate::{Acknowledgement, Header, Interval, Sequence, decode, encode};
 use nexbridge_log::Storage;
 use nexbridge_types::{Level, NodeId, SUPPORTED_LEVELS, Signed};
 use serde::{Deserialize, Serialize};
@@ -59,20 +61,35 @@ pub(super) enum Command {
 /// What reaches the log from a site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Item {
-    /// With its [`Receipt::sum_commitments`], which only the verifying gateway computes.
-    Receipt(Signed<Receipt>, Commitment),
-    RestoredReceipt(Signed<Receipt>, Acknowledgement),
+    Receipt(Claim, PeriodSums),
+    RestoredReceipt(Claim, Acknowledgement),
     RestoredHeader(Header),
     /// The site has no receipt after this one to return.
     Report(NodeId, Option<Sequence>),
     RestoredExclusionList(ExclusionList),
 }
 
-/// Where a receipt is in the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Location {
-    pub log_index: u64,
-    pub item_index: usize,
+impl Item {
+    pub fn get_claim(&self) -> Option<&Claim> {
+        match self {
+            Self::Receipt(claim, _) | Self::RestoredReceipt(claim, _) => Some(claim),
+            _ => None,
+        }
+    }
+
+    pub fn get_claim_mut(&mut self) -> Option<&mut Claim> {
+        match self {
+            Self::Receipt(claim, _) | Self::RestoredReceipt(claim, _) => Some(claim),
+            _ => None,
+        }
+    }
+}
+
+pub(super) fn list_item_bundles(items: &[Item]) -> Vec<BundleId> {
+    let claims = items.iter().filter_map(Item::get_claim);
+    let mut ids = Vec::from_iter(claims.map(|claim| claim.body.bundle));
+    ids.dedup();
+    ids
 }
 
 pub(super) fn build_corruption_error(subject: impl std::fmt::Display) -> io::Error {
@@ -86,6 +103,14 @@ impl Command {
 
     pub fn read(storage: &impl Storage, log_index: u64) -> io::Result<Self> {
         Self::decode_entry(&storage.read_command(log_index)?, log_index)
+    }
+
+    /// Returns the bundles that the log entry `bytes` names. Applying an invalid entry reports it.
+    pub fn list_bundles(bytes: &[u8]) -> Vec<BundleId> {
+        match Self::decode_entry(bytes, 0) {
+            Ok(Self::Items(items)) => list_item_bundles(&items),
+            _ => Vec::new(),
+        }
     }
 
     /// The error for a later level is not `InvalidData`, after which the gateway would replace its store.
@@ -102,42 +127,6 @@ impl Command {
             return Err(io::Error::new(io::ErrorKind::Unsupported, message));
         }
         decode(command).ok_or_else(|| build_corruption_error(format_args!("log entry {log_index}")))
-    }
-}
-
-/// Reads receipts from the log, and decodes a command only once for consecutive ones.
-#[derive(Default)]
-pub(super) struct ReceiptReader {
-    log_index: u64,
-    items: Vec<Item>,
-}
-
-impl ReceiptReader {
-    pub fn read_receipt(
-        &mut self,
-        storage: &impl Storage,
-        location: Location,
-    ) -> io::Result<Signed<Receipt>> {
-        if self.log_index != location.log_index
-            && let Command::Items(items) = Command::read(storage, location.log_index)?
-        {
-            *self = Self {
-                log_index: location.log_index,
-                items,
-            };
-        }
-        match self
-            .items
-            .get(location.item_index)
-            .filter(|_| self.log_index == location.log_index)
-        {
-            Some(Item::Receipt(receipt, _) | Item::RestoredReceipt(receipt, _)) => {
-                Ok(receipt.clone())
-            }
-            _ => Err(build_corruption_error(format_args!(
-                "the receipt at {location:?}"
-            ))),
-        }
     }
 }
 

@@ -13,6 +13,13 @@ fn add_table<Row: Serialize + DeserializeOwned>(golden: &mut GoldenBytes, table:
     golden.add_type::<Row>(&format!("table {}", table.0));
 }
 
+fn add_local_table<Row: Serialize + DeserializeOwned>(
+    golden: &mut GoldenBytes,
+    table: LocalTable<Row>,
+) {
+    golden.add_type::<Row>(&format!("table {}", table.0));
+}
+
 #[test]
 fn log_and_tables_are_unchanged() {
     let mut golden = GoldenBytes::default();
@@ -20,13 +27,13 @@ fn log_and_tables_are_unchanged() {
         .add_type::<Command>("command")
         .add_bytes("entry", &Command::Deadline(7).encode_entry(Level::FIRST))
         .add_signable::<PriceList>()
+        .add_type::<super::store::State>("state")
+        .add_type::<super::store::SnapshotFiles>("snapshot")
         .add_type::<nexbridge_log::DurableState>("state of the log");
     add_table(&mut golden, PROGRESS);
     add_table(&mut golden, HEADERS);
     add_table(&mut golden, PERIODS);
-    add_table(&mut golden, CHAINS);
-    add_table(&mut golden, RECEIPTS);
-    add_table(&mut golden, PERIOD_RECEIPTS);
+
     add_table(&mut golden, TIMELY_RECEIPTS);
     add_table(&mut golden, RESTORED_MATCHES);
     add_table(&mut golden, PRICE_CHANGES);
@@ -34,17 +41,17 @@ fn log_and_tables_are_unchanged() {
     add_table(&mut golden, PRICE_ORIGINS);
     add_table(&mut golden, PUBLICATIONS);
     add_table(&mut golden, PRICE_REPLICA_SEQUENCE);
-    add_table(&mut golden, HEADER_SIGNATURES);
-    add_table(&mut golden, ACKNOWLEDGEMENT_SIGNATURES);
-    add_table(&mut golden, FLEET_ID);
-    add_table(&mut golden, IS_LOG_CONFIRMED);
+    add_local_table(&mut golden, HEADER_SIGNATURES);
+    add_local_table(&mut golden, ACKNOWLEDGEMENT_SIGNATURES);
+    add_local_table(&mut golden, FLEET_ID);
+    add_local_table(&mut golden, IS_LOG_CONFIRMED);
     add_table(&mut golden, FIRST_NEW_INTERVAL);
     add_table(&mut golden, UNRETURNED_SEQUENCES);
     add_table(&mut golden, DEFERRED_RECEIPTS);
     add_table(&mut golden, EXCLUSIONS);
-    add_table(&mut golden, BATCH_KEYS);
-    add_table(&mut golden, BATCHES);
-    add_table(&mut golden, BATCH_SIGNATURES);
+    add_local_table(&mut golden, APPLIED_POSITION);
+    add_local_table(&mut golden, BATCHES);
+    add_local_table(&mut golden, BATCH_SIGNATURES);
     golden.assert_unchanged("log");
 }
 

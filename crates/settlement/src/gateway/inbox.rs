@@ -1,7 +1,9 @@
 //! Verifies what sites send, and holds it until it is in the log.
 
 use super::book::ExclusionList;
+use super::claim::{Bundler, Claim, PeriodSums, Submission};
 use super::command::Item;
+use super::store::BundleId;
 use crate::transport::call::compute_retry_period;
 use crate::{
     AcknowledgedReceipt, Certified, Commitment, GatewayKeys, Header, Receipt, ReceiptHash,
@@ -14,23 +16,27 @@ use std::collections::VecDeque;
 
 /// After this many of a site's retry periods, a poll makes it send its receipt again.
 const PENDING_RETRY_COUNT: u32 = 5;
-const MAX_BATCH_LENGTH: usize = 256 << 10;
+/// Of the items and their bundle.
+const MAX_BATCH_LENGTH: usize = 64 << 10;
 /// Bounds the queue, with the number of sites, while no leader takes it.
 const MAX_SPARE_ITEM_COUNT: usize = 10_000;
 
 /// A longer batch of signatures saves little more, and one invalid signature makes all of a batch be verified singly.
 pub(super) const VERIFICATION_BATCH_LENGTH: usize = 64;
 
-/// What [`verify_receipts`] computes.
-pub(super) struct Verified {
-    hash: ReceiptHash,
-    sum: Commitment,
+/// Items for the leader.
+pub(super) struct Batch {
+    pub items: Vec<Item>,
+    /// Of the encoded items.
+    pub length: usize,
+    /// The bodies that no earlier bundle has.
+    pub bundle: Option<(BundleId, Vec<u8>)>,
 }
 
 struct PendingReceipt {
     hash: ReceiptHash,
     expires_at: Instant,
-    /// The receipt, from its way to the leader until it is in the log.
+    /// The claim, from its way to the leader until it is in the log.
     forwarded: Option<Box<Item>>,
 }
 
@@ -39,7 +45,7 @@ struct PendingReceipt {
 pub(super) struct Inbox {
     unverified_receipts: Vec<Signed<Receipt>>,
     pending: FxHashMap<NodeId, PendingReceipt>,
-    queue: VecDeque<Item>,
+    queue: VecDeque<Submission>,
 }
 
 impl Inbox {
@@ -60,14 +66,18 @@ impl Inbox {
                 .filter_map(|(site, pending)| Some((*site, pending.forwarded.take()?))),
         );
         forwarded.sort_unstable_by_key(|(site, _)| *site);
-        self.queue
-            .extend(forwarded.into_iter().map(|(_, item)| *item));
+        self.queue.extend(
+            forwarded
+                .into_iter()
+                .map(|(_, item)| Submission::from(*item)),
+        );
     }
 
-    pub fn handle_logged(&mut self, receipt: &Signed<Receipt>) {
-        if let Some(pending) = self.pending.get_mut(&receipt.value.site) {
-            let is_same = |item: &mut Box<Item>| matches!(&**item, Item::Receipt(own, _) if own.signature == receipt.signature);
-            pending.forwarded.take_if(is_same);
+    pub fn handle_logged(&mut self, claim: &Claim) {
+        if let Some(pending) = self.pending.get_mut(&claim.site)
+            && pending.hash == claim.receipt_hash
+        {
+            pending.forwarded = None;
         }
     }
 
@@ -89,10 +99,10 @@ impl Inbox {
         &mut self,
         now: Instant,
         manifest: &Manifest,
-        receipt: Signed<Receipt>,
-        Verified { hash, sum }: Verified,
+        submission: Submission,
     ) {
-        let site = receipt.value.site;
+        let claim = submission.item.get_claim().expect("it is a receipt");
+        let (site, hash) = (claim.site, claim.receipt_hash);
         if self.has_room(manifest) && self.find_pending_hash(now, site).is_none() {
             let retry_period = compute_retry_period(manifest.parameters.site_count);
             let pending = PendingReceipt {
@@ -101,14 +111,14 @@ impl Inbox {
                 forwarded: None,
             };
             self.pending.insert(site, pending);
-            self.queue.push_back(Item::Receipt(receipt, sum));
+            self.queue.push_back(submission);
         }
     }
 
     /// Takes what another gateway has verified.
     pub fn push_forwarded(&mut self, manifest: &Manifest, items: Vec<Item>) {
         if self.has_room(manifest) {
-            self.queue.extend(items);
+            self.queue.extend(items.into_iter().map(Submission::from));
         }
     }
 
@@ -119,19 +129,22 @@ impl Inbox {
         last_sequence: Option<Sequence>,
     ) {
         if self.has_room(manifest) {
-            self.queue.push_back(Item::Report(site, last_sequence));
+            self.queue
+                .push_back(Item::Report(site, last_sequence).into());
         }
     }
 
     pub fn push_restored_header(&mut self, manifest: &Manifest, header: &Certified<Header>) {
         if self.has_room(manifest) && is_genuine_header(manifest, header) {
-            self.queue.push_back(Item::RestoredHeader(header.value));
+            self.queue
+                .push_back(Item::RestoredHeader(header.value).into());
         }
     }
 
     pub fn push_exclusion_list(&mut self, manifest: &Manifest, list: ExclusionList) {
         if self.has_room(manifest) {
-            self.queue.push_back(Item::RestoredExclusionList(list));
+            self.queue
+                .push_back(Item::RestoredExclusionList(list).into());
         }
     }
 
@@ -148,8 +161,9 @@ impl Inbox {
                 .acknowledgement
                 .was_certified_by(&GatewayKeys::list_history(manifest));
         if is_genuine && self.has_room(manifest) {
+            let build_item = |claim| Item::RestoredReceipt(claim, acknowledgement);
             self.queue
-                .push_back(Item::RestoredReceipt(restored.receipt, acknowledgement));
+                .push_back(Submission::new(&restored.receipt, build_item));
         }
         is_genuine
     }
@@ -158,33 +172,42 @@ impl Inbox {
         self.queue.len() < manifest.members.len() + MAX_SPARE_ITEM_COUNT
     }
 
-    /// Returns the next items for the leader, and their length in bytes.
-    pub fn take_batch(&mut self) -> Option<(Vec<Item>, usize)> {
-        let (mut items, mut length) = (Vec::new(), 0);
+    pub fn take_batch(&mut self) -> Option<Batch> {
+        let (mut bundler, mut length) = (Bundler::default(), 0);
         // A report must not reach the log without the list that precedes it.
-        while (length < MAX_BATCH_LENGTH
-            || matches!(items.last(), Some(Item::RestoredExclusionList(_))))
-            && let Some(item) = self.queue.pop_front()
+        while (length + bundler.get_bundle_length() < MAX_BATCH_LENGTH
+            || matches!(
+                bundler.get_items().last(),
+                Some(Item::RestoredExclusionList(_))
+            ))
+            && let Some(submission) = self.queue.pop_front()
         {
-            length += encode(&item).len();
-            if let Item::Receipt(receipt, _) = &item
-                && let Some(pending) = self.pending.get_mut(&receipt.value.site)
+            length += encode(&submission.item).len();
+            bundler.push_submission(submission);
+        }
+        let (items, bundle) = bundler.finish();
+        for item in &items {
+            if let Item::Receipt(claim, _) = item
+                && let Some(pending) = self.pending.get_mut(&claim.site)
             {
                 pending.forwarded = Some(Box::new(item.clone()));
             }
-            items.push(item);
         }
-        (length > 0).then_some((items, length))
+        (length > 0).then_some(Batch {
+            items,
+            length,
+            bundle,
+        })
     }
 }
 
-/// Returns `None` for each of `receipts` that is invalid.
+/// Returns the valid ones of `receipts`, each of which has the period's sum that it is expected to continue.
 pub(super) fn verify_receipts(
     manifest: &Manifest,
-    receipts: &[Signed<Receipt>],
-) -> Vec<Option<Verified>> {
+    receipts: &[(Signed<Receipt>, Commitment)],
+) -> Vec<Submission> {
     let (mut indexes, mut signatures) = (Vec::new(), Vec::new());
-    for (index, Signed { value, signature }) in receipts.iter().enumerate() {
+    for (index, (Signed { value, signature }, _)) in receipts.iter().enumerate() {
         if let Some(member) = manifest.find_member(value.site)
             && value.fleet_id == manifest.parameters.fleet_id
             && value.is_well_formed()
@@ -197,17 +220,17 @@ pub(super) fn verify_receipts(
             });
         }
     }
-    let mut verdicts = Vec::from_iter(receipts.iter().map(|_| None));
+    let mut submissions = Vec::new();
     for (index, is_signed) in indexes.into_iter().zip(verify_signatures(&signatures)) {
-        let receipt = &receipts[index].value;
-        if is_signed && let Some(sum) = receipt.sum_commitments() {
-            verdicts[index] = Some(Verified {
-                hash: receipt.compute_hash(),
-                sum: sum.compress(),
-            });
+        let (receipt, previous_sum) = &receipts[index];
+        if is_signed
+            && let Some(sum) = receipt.value.sum_commitments()
+            && let Some(sums) = PeriodSums::compute(*previous_sum, sum)
+        {
+            submissions.push(Submission::new(receipt, |claim| Item::Receipt(claim, sums)));
         }
     }
-    verdicts
+    submissions
 }
 
 pub(super) fn is_genuine_header(manifest: &Manifest, header: &Certified<Header>) -> bool {

@@ -6,7 +6,7 @@ use super::command::{Command, Item};
 use super::delivery::Delivery;
 use super::prices::{PriceList, verify_price_list};
 use super::store::Store;
-use super::tables::{CHAINS, Cursor, RECEIPTS};
+use super::tables::Cursor;
 use crate::{ClearingTimes, Header, Interval, Price, Schedule, encode};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -106,31 +106,31 @@ impl Leader {
             .pop_front_if(|(_, item_length, _)| length + *item_length <= MAX_COMMAND_LENGTH)
         {
             self.queued_hashes.remove(&hash);
-            if !view.book.is_acceptable(view.store, &item)? {
+            let has_body =
+                (item.get_claim()).is_none_or(|claim| view.store.has_bundle(claim.body.bundle));
+            if !has_body || !view.book.is_acceptable(view.store, &item)? {
                 continue;
             }
             // The site submits each of these again. After a final receipt, it would lose its links.
             if let Item::Receipt(receipt, _) = &item
-                && receipt.value.is_final
+                && receipt.is_final
                 && view
                     .book
-                    .has_unreturned_receipts(view.store, receipt.value.site)?
+                    .has_unreturned_receipts(view.store, receipt.site)?
             {
                 continue;
             }
             if let Item::Receipt(receipt, _) = &item
-                && receipt.value.sequence == 0
-                && view.book.is_first_interval_unknown(
-                    view.store,
-                    view.manifest,
-                    receipt.value.site,
-                )?
+                && receipt.sequence == 0
+                && view
+                    .book
+                    .is_first_interval_unknown(view.store, view.manifest, receipt.site)?
             {
                 continue;
             }
             if let Item::RestoredReceipt(receipt, _) = &item
-                && (CHAINS.get(view.store, [receipt.value.site.0, 0])?)
-                    .is_none_or(|chain| chain.last_sequence < receipt.value.sequence)
+                && (view.store.get_state().find_last_receipt(receipt.site))
+                    .is_none_or(|last| last.acknowledgement.sequence < receipt.sequence)
             {
                 self.restoration_deadline = now + RESTORATION_TIMEOUT;
             }
@@ -195,7 +195,7 @@ impl Leader {
             // No site has a header. Their prices need a started log, and precede its first header.
             self.restoration_deadline = now + RESTORATION_TIMEOUT;
             let weight_revision = match progress.restored_interval {
-                Some(interval) => find_start_revision(view, interval)?,
+                Some(interval) => find_start_revision(view, interval),
                 None => weight_revision,
             };
             let interval = progress.restored_interval.or(current_interval);
@@ -237,9 +237,10 @@ impl Leader {
 }
 
 /// Returns the oldest revision of `interval` that has the weights of the restored opening receipts.
-fn find_start_revision(view: &View<impl Store>, interval: Interval) -> io::Result<u64> {
+fn find_start_revision(view: &View<impl Store>, interval: Interval) -> u64 {
     let manifest = view.manifest;
-    let openings = RECEIPTS.scan(view.store, [0; 2]..=[0, u32::MAX], usize::MAX)?;
+    let chains = view.store.get_state().get_chains().values();
+    let openings = Vec::from_iter(chains.filter_map(|chain| chain.find_row(0)));
     let has_opening_weights = |revision: &u64| {
         (openings.iter().map(|row| row.acknowledgement)).all(|opening| {
             manifest.get_weight_kwh(opening.site, *revision) == u64::from(opening.next_weight_kwh)
@@ -248,7 +249,7 @@ fn find_start_revision(view: &View<impl Store>, interval: Interval) -> io::Resul
     let start_time = Schedule::new(&manifest.parameters).get_start_time(interval);
     let last_revision = find_final_revision(view, interval);
     let mut revisions = manifest.find_revision_before(start_time)..last_revision;
-    Ok(revisions.find(has_opening_weights).unwrap_or(last_revision))
+    revisions.find(has_opening_weights).unwrap_or(last_revision)
 }
 
 /// Returns the revision at the end of `interval`, so that a late command equals a timely one.

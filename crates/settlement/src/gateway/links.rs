@@ -6,12 +6,14 @@ use super::command::Item;
 use super::prices::PriceList;
 use super::replies::Query;
 use super::tables::StoredSignature;
+use super::transfers::Part;
 use crate::transport::message::{Message, Reply, RequestId, encode_tagged};
 use crate::transport::routes::UNREACHABLE;
 use crate::{Acknowledgement, Certified, Header, encode};
 use nexbridge_log::Transmit;
-use nexbridge_types::{NodeId, ServiceOutput, Signed};
+use nexbridge_types::{GatewaySet, NodeId, ServiceOutput, Signed};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use std::collections::BTreeSet;
 
 /// The first byte of a [`PeerMessage`].
@@ -42,6 +44,13 @@ pub(super) enum PeerMessage {
     ItemsReceived(usize),
     /// A site has an acknowledgement that the sender lacks.
     UnknownAcknowledgement(Certified<Acknowledgement>),
+    /// A new one of the sender's, whose claims follow in `Items`.
+    Bundle(ByteBuf),
+    /// Returns the credit of a `Bundle` with this many bytes.
+    BundleReceived(usize),
+    PartRequest(Vec<Part>),
+    /// `None` if the sender has no intact copy.
+    PartReply(Part, Option<ByteBuf>),
 }
 
 #[derive(Default)]
@@ -88,6 +97,10 @@ impl Links {
     /// Yields the connected entry sites and inlets.
     fn iterate_relays(&self) -> impl Iterator<Item = NodeId> {
         (self.up_peers.iter().copied()).filter(|peer| !peer.is_gateway())
+    }
+
+    pub fn get_connected_gateways(&self) -> GatewaySet {
+        self.up_peers.iter().copied().collect()
     }
 
     pub fn has_gateway_link(&self) -> bool {

@@ -2,8 +2,9 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `command` | What the log contains |
-//! | `store`, `tables` | The disk, and the typed rows on it |
+//! | `command`, `claim` | What the log contains |
+//! | `store`, `tables` | The state, the receipts and their files, and the typed rows |
+//! | `transfers` | Bundles and files on their way between gateways |
 //! | `book` | The deterministic state that results from the commands |
 //! | `leader`, `delivery` | Which commands to propose, and the estimate behind a header's indexes |
 //! | `certificates` | Signatures on headers and acknowledgements |
@@ -23,6 +24,7 @@
 mod attendance;
 mod book;
 mod certificates;
+mod claim;
 mod command;
 mod delivery;
 mod entry_sites;
@@ -44,9 +46,11 @@ mod requests;
 mod revisions;
 mod store;
 mod tables;
+mod transfers;
 mod tunnels;
 
 pub(crate) use book::is_genuine_exclusion_replica;
+pub use claim::Bundler;
 pub use linked_pool::LinkedPool;
 pub use nexbridge_log::{Membership, is_quorum};
 pub use parallel::Workers;
@@ -54,7 +58,7 @@ pub use peer_links::{PeerLinks, Recipient};
 pub use pool::{MAX_READ_INDEX_AGE, Pool, PoolStatus, build_withdrawal};
 pub use prices::{MAX_PRICE_CHANGE_COUNT, PriceChange, PriceError, PriceList, PriceOutcome};
 pub use queries::Queries;
-pub use store::{MemoryStore, Store};
+pub use store::{BundleId, Disk, FileKind, FileName, MemoryStore, Presence};
 
 #[cfg(test)]
 mod golden_bytes;

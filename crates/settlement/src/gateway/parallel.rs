@@ -3,6 +3,7 @@
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::io;
+use std::sync::mpsc::{self, Receiver, Sender};
 
 /// Waking a thread for fewer inputs costs more than it saves.
 const MIN_CHUNK_LENGTH: usize = 8;
@@ -36,30 +37,52 @@ impl Workers {
         }
     }
 
-    /// Concatenates the results of `function` for chunks of `inputs`, while the caller's thread runs `task`.
-    pub(super) fn map_chunks_during<I: Sync, O: Send, T>(
-        &self,
-        inputs: &[I],
-        max_chunk_length: usize,
-        function: impl Fn(&[I]) -> Vec<O> + Send + Sync,
-        task: impl FnOnce() -> T,
-    ) -> (Vec<O>, T) {
-        let Some(threads) = self.0.as_ref().filter(|_| !inputs.is_empty()) else {
-            let outputs = inputs.chunks(max_chunk_length).flat_map(function).collect();
-            return (outputs, task());
-        };
-        let length_per_thread = inputs.len().div_ceil(threads.current_num_threads());
-        let chunks = inputs.par_chunks(
-            length_per_thread
-                .max(MIN_CHUNK_LENGTH)
-                .min(max_chunk_length),
-        );
-        let mut outputs = Vec::new();
-        let result = threads.in_place_scope(|scope| {
-            scope.spawn(|_| outputs = chunks.flat_map_iter(function).collect());
-            task()
-        });
-        (outputs, result)
+    /// Returns the length of the chunks that give each thread some of `input_count` inputs.
+    pub(super) fn compute_chunk_length(&self, input_count: usize) -> usize {
+        let thread_count = self.0.as_ref().map_or(1, ThreadPool::current_num_threads);
+        input_count.div_ceil(thread_count).max(MIN_CHUNK_LENGTH)
+    }
+}
+
+/// Tasks that continue on the workers while the caller does further steps.
+pub(super) struct Tasks<T> {
+    sender: Sender<T>,
+    receiver: Receiver<T>,
+    running_count: usize,
+}
+
+impl<T: Send + 'static> Tasks<T> {
+    pub fn new() -> Self {
+        let (sender, receiver) = mpsc::channel();
+        Self {
+            sender,
+            receiver,
+            running_count: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.running_count == 0
+    }
+
+    pub fn spawn_task(&mut self, workers: &Workers, task: impl FnOnce() -> T + Send + 'static) {
+        self.running_count += 1;
+        let sender = self.sender.clone();
+        // The receiver is gone only if the pool has stopped.
+        let run_task = move || drop(sender.send(task()));
+        match &workers.0 {
+            Some(threads) => threads.spawn_fifo(run_task),
+            None => run_task(),
+        }
+    }
+
+    /// Returns the results so far. It waits until at most `max_running_count` tasks remain.
+    pub fn take_results(&mut self, max_running_count: usize) -> Vec<T> {
+        let excess_count = self.running_count.saturating_sub(max_running_count);
+        let mut results = Vec::from_iter(self.receiver.iter().take(excess_count));
+        results.extend(self.receiver.try_iter());
+        self.running_count -= results.len();
+        results
     }
 }
 
@@ -72,9 +95,14 @@ mod tests {
         for workers in [Workers::default(), Workers::start(4).unwrap()] {
             for input_count in [0, 5, 1001] {
                 let inputs = Vec::from_iter(0..input_count);
-                let task = || workers.map_inputs(&inputs, |input| input + 1);
-                let map_chunk = |chunk: &[i32]| Vec::from_iter(chunk.iter().map(|input| input + 1));
-                let outputs = workers.map_chunks_during(&inputs, 64, map_chunk, task);
+                let mut tasks = Tasks::new();
+                for &input in &inputs {
+                    tasks.spawn_task(&workers, move || input + 1);
+                }
+                let mut results = tasks.take_results(0);
+                results.sort_unstable();
+                assert!(tasks.is_empty());
+                let outputs = (workers.map_inputs(&inputs, |input| input + 1), results);
                 let expected = Vec::from_iter(1..=input_count);
                 assert_eq!(outputs, (expected.clone(), expected));
             }

@@ -2,46 +2,40 @@
 
 use super::book::Book;
 use super::certificates::Certifier;
-use super::command::ReceiptReader;
+
 use super::prices::{PriceChange, PriceList, PriceOutcome};
 use super::replies::read_acknowledged_receipt;
-use super::store::Store;
-use super::tables::{
-    HEADERS, PERIOD_RECEIPTS, PERIODS, RECEIPTS, read_decided_receipt, read_last_receipt,
-};
+use super::store::{Database, Disk, Store};
+use super::tables::{HEADERS, PERIODS};
 use crate::{AcknowledgedReceipt, Certified, Header, Interval, Period, Price};
 use nexbridge_types::NodeId;
 use std::io;
 
 /// See [`super::Pool::run_query`].
-pub struct Queries<'a, S> {
-    pub(super) certifier: Certifier<'a, S>,
+pub struct Queries<'a, D> {
+    pub(super) certifier: Certifier<'a, Database<D>>,
     pub(super) book: &'a Book,
     /// The newest that a neighboring site has stored. `None` if no site is connected.
     pub(super) replicated_price_sequence: Option<u64>,
 }
 
-impl<S: Store> Queries<'_, S> {
+impl<D: Disk> Queries<'_, D> {
     /// Returns the newest header of every period.
     pub fn list_periods(&mut self) -> io::Result<Vec<Certified<Header>>> {
         let headers = PERIODS.scan_all(self.certifier.store)?;
         headers
             .into_iter()
-            .map(|header| self.certifier.certify(header))
+            .map(|header| self.certifier.certify_header(header))
             .collect()
     }
 
     /// Counts the `sites` for which the log has decided a receipt that covers `interval`.
     pub fn count_settled_sites(&self, sites: &[NodeId], interval: Interval) -> io::Result<u32> {
-        let (store, mut site_count) = (self.certifier.store, 0);
+        let (state, mut site_count) = (self.certifier.store.get_state(), 0);
         for &site in sites {
-            let row = match read_last_receipt(store, site)? {
-                Some(row) if !row.is_decided => {
-                    let sequence = row.acknowledgement.sequence.saturating_sub(1);
-                    read_decided_receipt(store, site, sequence)?
-                }
-                row => row,
-            };
+            let row = state
+                .find_chain(site)
+                .and_then(|chain| chain.find_newest_decided_row());
             // The opening receipt, of sequence 0, covers no interval.
             site_count += u32::from(row.is_some_and(|row| {
                 row.acknowledgement.sequence > 0 && row.acknowledgement.next_interval > interval
@@ -62,7 +56,7 @@ impl<S: Store> Queries<'_, S> {
         )?;
         headers
             .into_iter()
-            .map(|header| self.certifier.certify(header))
+            .map(|header| self.certifier.certify_header(header))
             .collect()
     }
 
@@ -75,45 +69,21 @@ impl<S: Store> Queries<'_, S> {
         max_count: usize,
     ) -> io::Result<(Vec<AcknowledgedReceipt>, Option<NodeId>)> {
         let store = self.certifier.store;
-        let mut newest = PERIOD_RECEIPTS.scan(
-            store,
-            [period, first_site.0]..=[period, u32::MAX],
-            max_count + 1,
-        )?;
-        let next_site = newest.get(max_count).map(|(site, _)| *site);
-        newest.truncate(max_count);
-        let mut rows = Vec::new();
-        for (site, last_sequence) in newest {
-            for sequence in (0..=last_sequence).rev() {
-                match RECEIPTS.get(store, [sequence, site.0])? {
-                    Some(row) if !row.is_decided => continue,
-                    row => rows.extend(row.filter(|row| row.acknowledgement.period == period)),
-                }
-                break;
-            }
-        }
-        rows.sort_by_key(|row| row.location.log_index);
-        let mut reader = ReceiptReader::default();
+        let chains = store.get_state().get_chains().range(first_site..);
+        let mut newest =
+            chains.filter_map(|(site, chain)| Some((*site, chain.find_period_receipt(period)?)));
         let mut receipts = Vec::new();
-        for row in &rows {
-            receipts.extend(read_acknowledged_receipt(
-                &mut self.certifier,
-                &mut reader,
-                row,
-            )?);
+        for (site, receipt) in newest.by_ref().take(max_count) {
+            let row = store.read_decided_receipt(site, receipt.sequence)?;
+            receipts.extend(read_acknowledged_receipt(&mut self.certifier, row)?);
         }
-        receipts.sort_by_key(|receipt| receipt.receipt.value.site);
-        Ok((receipts, next_site))
+        Ok((receipts, newest.next().map(|(site, _)| site)))
     }
 
     /// Returns the newest receipt of `site`, once it is acknowledged.
     pub fn find_last_receipt(&mut self, site: NodeId) -> io::Result<Option<AcknowledgedReceipt>> {
-        match read_last_receipt(self.certifier.store, site)? {
-            Some(row) => {
-                read_acknowledged_receipt(&mut self.certifier, &mut ReceiptReader::default(), &row)
-            }
-            None => Ok(None),
-        }
+        let row = self.certifier.store.get_state().find_last_receipt(site);
+        read_acknowledged_receipt(&mut self.certifier, row)
     }
 
     /// Returns the first receipt of `site`, if the log has it.
@@ -121,12 +91,8 @@ impl<S: Store> Queries<'_, S> {
         &mut self,
         site: NodeId,
     ) -> io::Result<Option<AcknowledgedReceipt>> {
-        match RECEIPTS.get(self.certifier.store, [0, site.0])? {
-            Some(row) => {
-                read_acknowledged_receipt(&mut self.certifier, &mut ReceiptReader::default(), &row)
-            }
-            None => Ok(None),
-        }
+        let row = self.certifier.store.read_decided_receipt(site, 0)?;
+        read_acknowledged_receipt(&mut self.certifier, row)
     }
 
     /// Returns both prices of the first interval without a header, and then up to `max_count` later

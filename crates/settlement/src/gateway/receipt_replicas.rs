@@ -3,14 +3,11 @@
 
 use super::book::Book;
 use super::certificates::Certifier;
-use super::command::ReceiptReader;
 use super::links::Links;
 use super::replica_pruning::{Admission, Pruner};
 use super::replies::read_acknowledged_receipt;
-use super::store::Store;
-use super::tables::{
-    CHAINS, HEADERS, PERIOD_RECEIPTS, ReceiptRow, UNRETURNED_SEQUENCES, read_decided_receipt,
-};
+use super::store::{PeriodReceipt, Store, Unavailable};
+use super::tables::{HEADERS, UNRETURNED_SEQUENCES};
 use crate::transport::log_replicas::{Inventory, LogReplica, LogReplicaKey};
 use crate::transport::message::Message;
 use crate::{Period, Sequence, encode};
@@ -118,13 +115,18 @@ impl ReceiptReplicas {
         (peer, inventory): (NodeId, &mut Inventory),
     ) -> io::Result<()> {
         while let Some((period, first_site)) = self.find_unsent_key(peer) {
-            let keys = [period, first_site.0]..=[period, u32::MAX];
-            let next = PERIOD_RECEIPTS.scan(certifier.store, keys, 1)?.pop();
+            let mut chains = certifier.store.get_state().get_chains().range(first_site..);
+            let next = chains.next().map(|(site, _)| *site);
             let replica = match next {
-                Some((site, _)) => self.build_replica(certifier, peer, inventory, site, period)?,
-                None => None,
+                Some(site) => self.build_replica(certifier, peer, inventory, site, period),
+                None => Ok(None),
             };
             let comparison = self.comparisons.get_mut(&peer).expect("it has a key");
+            let Some(replica) = Unavailable::catch(replica)? else {
+                // The next second tries again.
+                comparison.scan_count = MAX_SCAN_COUNT;
+                return Ok(());
+            };
             comparison.scan_count += 1;
             if let Some(replica) = replica {
                 if !certifier.incomplete_subjects.is_empty() {
@@ -147,7 +149,7 @@ impl ReceiptReplicas {
                 }
             }
             match next {
-                Some((site, _)) => comparison.unsent.insert(period, NodeId(site.0 + 1)),
+                Some(site) => comparison.unsent.insert(period, NodeId(site.0 + 1)),
                 None => comparison.unsent.remove(&period),
             };
         }
@@ -167,17 +169,20 @@ impl ReceiptReplicas {
         if !is_retired && !self.is_holder(peer, site) {
             return Ok(None);
         }
-        let Some(row) = read_period_receipt(certifier.store, site, period)? else {
+        let Some(newest) = find_period_receipt(certifier.store, site, period) else {
             return Ok(None);
         };
         let key = LogReplicaKey::Receipt(site, period);
-        let sequence = row.acknowledgement.sequence.into();
+        let sequence = newest.sequence.into();
         if inventory.get(&key) >= Some(&sequence)
-            || !(is_retired || period < self.open_period || ends_period(certifier.store, &row)?)
+            || !(is_retired || period < self.open_period || ends_period(certifier.store, newest)?)
         {
             return Ok(None);
         }
-        let receipt = read_acknowledged_receipt(certifier, &mut ReceiptReader::default(), &row)?;
+        let row = certifier
+            .store
+            .read_decided_receipt(site, newest.sequence)?;
+        let receipt = read_acknowledged_receipt(certifier, row)?;
         Ok(receipt.map(|receipt| LogReplica {
             key,
             sequence,
@@ -219,30 +224,16 @@ fn is_retired(manifest: &Manifest, site: NodeId) -> bool {
     (manifest.find_member(site)).is_none_or(|member| member.is_retiring)
 }
 
-/// Returns the newest decided receipt of `site` in `period`.
-fn read_period_receipt(
-    store: &impl Store,
-    site: NodeId,
-    period: Period,
-) -> io::Result<Option<ReceiptRow>> {
-    let Some((_, newest)) = PERIOD_RECEIPTS.get(store, [period, site.0])? else {
-        return Ok(None);
-    };
-    // Only a site's newest receipt can be undecided.
-    let row = match read_decided_receipt(store, site, newest)? {
-        None => read_decided_receipt(store, site, newest.saturating_sub(1))?,
-        row => row,
-    };
-    Ok(row.filter(|row| row.acknowledgement.period == period))
+fn find_period_receipt(store: &impl Store, site: NodeId, period: Period) -> Option<PeriodReceipt> {
+    store
+        .get_state()
+        .find_chain(site)?
+        .find_period_receipt(period)
 }
 
-fn ends_period(store: &impl Store, row: &ReceiptRow) -> io::Result<bool> {
-    let acknowledgement = row.acknowledgement;
-    let header = HEADERS.get(store, [acknowledgement.next_interval.wrapping_sub(1), 0])?;
-    Ok(
-        header
-            .is_some_and(|header| header.is_period_end && header.period == acknowledgement.period),
-    )
+fn ends_period(store: &impl Store, receipt: PeriodReceipt) -> io::Result<bool> {
+    let header = HEADERS.get(store, [receipt.next_interval.wrapping_sub(1), 0])?;
+    Ok(header.is_some_and(|header| header.is_period_end && header.period == receipt.period))
 }
 
 /// Whether a rebuilt log lacks the receipt with `key` and `sequence`, and its site may not return it.
@@ -257,13 +248,12 @@ pub(super) fn is_replica_needed(
     else {
         return Ok(false);
     };
-    if book.progress.generation == 0 || read_decided_receipt(store, site, sequence)?.is_some() {
+    if book.progress.generation == 0 || store.get_state().is_decided(site, sequence) {
         return Ok(false);
     }
     // A site that has lost the receipt too may have filed others with its sequence since the restoration.
-    let last_sequence = CHAINS
-        .get(store, [site.0, 0])?
-        .map(|chain| chain.last_sequence);
+    let last_sequence =
+        (store.get_state().find_last_receipt(site)).map(|last| last.acknowledgement.sequence);
     let unreturned = UNRETURNED_SEQUENCES.get(store, [site.0, 0])?;
     // The site may fail before it gets to the receipt.
     let is_unreturned = unreturned.flatten() >= Some(sequence);
@@ -276,8 +266,8 @@ pub(super) fn is_replica_needed(
     {
         return Ok(false);
     }
-    Ok(match read_period_receipt(store, site, period)? {
-        Some(row) => row.acknowledgement.sequence < sequence && !ends_period(store, &row)?,
+    Ok(match find_period_receipt(store, site, period) {
+        Some(newest) => newest.sequence < sequence && !ends_period(store, newest)?,
         None => true,
     })
 }

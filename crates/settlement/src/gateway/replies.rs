@@ -2,12 +2,8 @@
 
 use super::book::Book;
 use super::certificates::Certifier;
-use super::command::ReceiptReader;
-use super::store::Store;
-use super::tables::{
-    CHAINS, HEADERS, RECEIPTS, ReceiptRow, UNRETURNED_SEQUENCES, read_decided_receipt,
-    read_last_receipt,
-};
+use super::store::{Chain, ReceiptRow, Store, Unavailable};
+use super::tables::{HEADERS, UNRETURNED_SEQUENCES};
 use crate::transport::message::{MAX_BODY_LENGTH, MAX_HEADER_BATCH_COUNT, Reply};
 use crate::{AcknowledgedReceipt, Certified, Header, Interval, ReceiptHash, Sequence, encode};
 use nexbridge_types::NodeId;
@@ -88,6 +84,7 @@ pub(super) fn build_reply(
     query: &Query,
 ) -> io::Result<Option<Reply>> {
     let store = certifier.store;
+    let state = store.get_state();
     match *query {
         Query::Headers { first_interval } => {
             let mut headers = Vec::from_iter(situation.newest_header.cloned());
@@ -101,7 +98,7 @@ pub(super) fn build_reply(
                     .newest_header
                     .is_some_and(|newest| header.interval <= newest.value.interval)
             }) {
-                headers.push(certifier.certify(header)?);
+                headers.push(certifier.certify_header(header)?);
             }
             Ok((headers.len() > 1 || situation.is_current).then_some(Reply::Headers(headers)))
         }
@@ -109,10 +106,10 @@ pub(super) fn build_reply(
             site,
             sequence,
             receipt_hash,
-        } => match read_last_receipt(store, site)? {
-            Some(row) if row.is_decided && row.acknowledgement.receipt_hash == receipt_hash => Ok(
-                Some(Reply::Accepted(certifier.certify(row.acknowledgement)?)),
-            ),
+        } => match state.find_last_receipt(site) {
+            Some(row) if row.is_decided() && row.acknowledgement.receipt_hash == receipt_hash => {
+                Ok(Some(Reply::Accepted(certifier.certify_receipt(&row)?)))
+            }
             Some(row) if row.acknowledgement.sequence >= sequence => {
                 build_receipt_reply(certifier, &row, situation.is_current)
             }
@@ -124,8 +121,8 @@ pub(super) fn build_reply(
             }
             _ => Ok((!situation.is_pending).then_some(Reply::Missing)),
         },
-        Query::Acknowledgement { site } => match read_last_receipt(store, site)? {
-            Some(row) if row.is_decided => {
+        Query::Acknowledgement { site } => match state.find_last_receipt(site) {
+            Some(row) if row.is_decided() => {
                 build_receipt_reply(certifier, &row, situation.is_current)
             }
             // Its decision needs a log that commits, for which the site's power must not wait.
@@ -157,18 +154,16 @@ pub(super) fn build_reply(
                 return Ok(None);
             }
             let next = match last_sequence {
-                Some(sequence) if read_decided_receipt(store, site, sequence)?.is_none() => {
-                    Some(sequence)
-                }
+                Some(sequence) if !state.is_decided(site, sequence) => Some(sequence),
                 _ => find_unreturned_sequence(store, site, last_sequence)?,
             };
             Ok(Some(Reply::NextRestore(next)))
         }
-        Query::Replica { site, sequence } => {
-            Ok(read_decided_receipt(store, site, sequence)?.map(|_| Reply::ReplicaAccepted))
-        }
+        Query::Replica { site, sequence } => Ok(state
+            .is_decided(site, sequence)
+            .then_some(Reply::ReplicaAccepted)),
         Query::Restore { site, sequence } => {
-            if read_decided_receipt(store, site, sequence)?.is_none() {
+            if !state.is_decided(site, sequence) {
                 return Ok(None);
             }
             Ok(Some(Reply::NextRestore(find_unreturned_sequence(
@@ -187,9 +182,7 @@ fn find_unreturned_sequence(
     max_sequence: Option<Sequence>,
 ) -> io::Result<Option<Sequence>> {
     let unreturned = UNRETURNED_SEQUENCES.get(store, [site.0, 0])?.flatten();
-    let missing = CHAINS
-        .get(store, [site.0, 0])?
-        .and_then(|chain| chain.missing_sequence);
+    let missing = (store.get_state().find_chain(site)).and_then(Chain::find_missing_sequence);
     Ok(unreturned.or(missing.filter(|_| missing <= max_sequence)))
 }
 
@@ -198,7 +191,7 @@ fn build_receipt_reply(
     row: &ReceiptRow,
     is_newest: bool,
 ) -> io::Result<Option<Reply>> {
-    let receipt = read_acknowledged_receipt(certifier, &mut ReceiptReader::default(), row)?;
+    let receipt = read_acknowledged_receipt(certifier, Some(*row))?;
     Ok(receipt.map(|receipt| Reply::Acknowledged {
         receipt: Box::new(receipt),
         is_newest,
@@ -213,15 +206,19 @@ fn read_history(
     gaps: &[Range<Sequence>],
     max_count: u8,
 ) -> io::Result<Vec<AcknowledgedReceipt>> {
-    let (mut reader, mut receipts) = (ReceiptReader::default(), Vec::new());
+    let mut receipts = Vec::new();
     let mut length = MAX_REPLY_PREFIX_LENGTH;
     let sequences = gaps.iter().flat_map(|gap| gap.clone().rev());
     for sequence in sequences.take(MAX_HISTORY_LOOKUP_COUNT) {
-        let Some(row) = RECEIPTS.get(certifier.store, [sequence, site.0])? else {
-            continue;
-        };
-        let Some(receipt) = read_acknowledged_receipt(certifier, &mut reader, &row)? else {
-            continue;
+        let row = certifier.store.read_decided_receipt(site, sequence);
+        let receipt = match Unavailable::catch(
+            row.and_then(|row| read_acknowledged_receipt(certifier, row)),
+        )? {
+            Some(Some(receipt)) => receipt,
+            Some(None) => continue,
+            // An empty reply would say that the log lacks the receipts.
+            None if receipts.is_empty() => return Err(Unavailable.into()),
+            None => break,
         };
         length += encode(&receipt).len();
         if length > MAX_BODY_LENGTH {
@@ -235,26 +232,25 @@ fn read_history(
     Ok(receipts)
 }
 
-/// Returns `None` while the receipt is undecided, or one of its headers has yet to be restored.
+/// Returns `None` while the receipt is absent or undecided, or one of its headers has yet to be restored.
 pub(super) fn read_acknowledged_receipt(
     certifier: &mut Certifier<impl Store>,
-    reader: &mut ReceiptReader,
-    row: &ReceiptRow,
+    row: Option<ReceiptRow>,
 ) -> io::Result<Option<AcknowledgedReceipt>> {
-    if !row.is_decided {
+    let Some(row) = row.filter(ReceiptRow::is_decided) else {
         return Ok(None);
-    }
-    let receipt = reader.read_receipt(certifier.store, row.location)?;
+    };
+    let receipt = certifier.store.read_body(&row)?;
     let mut headers = Vec::new();
     for interval in receipt.value.intervals.clone() {
         let Some(header) = HEADERS.get(certifier.store, [interval, 0])? else {
             return Ok(None);
         };
-        headers.push(certifier.certify(header)?);
+        headers.push(certifier.certify_header(header)?);
     }
     Ok(Some(AcknowledgedReceipt {
         receipt,
         headers,
-        acknowledgement: certifier.certify(row.acknowledgement)?,
+        acknowledgement: certifier.certify_receipt(&row)?,
     }))
 }

@@ -6,14 +6,14 @@ use super::inbox::Inbox;
 use super::links::{Links, PeerMessage};
 use super::receipt_replicas::is_replica_needed;
 use super::replies::{Query, Situation, build_reply};
-use super::store::Store;
+use super::store::{Store, Unavailable};
 use super::tables::HEADERS;
 use crate::transport::message::{MAX_HEADER_BATCH_COUNT, Reply, Request, RequestId};
 use crate::transport::{LogReplica, LogReplicaKey};
 use crate::{
     AcknowledgedReceipt, Acknowledgement, Certified, GatewayKeys, Header, Sequence, decode,
 };
-use nexbridge_log::Replica;
+
 use nexbridge_types::{Instant, Manifest, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -25,7 +25,7 @@ pub(super) struct Context<'a, S> {
     pub manifest: &'a Manifest,
     pub newest_header: Option<&'a Certified<Header>>,
     pub is_current: bool,
-    pub replica: &'a mut Replica,
+
     pub inbox: &'a mut Inbox,
     pub links: &'a mut Links,
 }
@@ -135,7 +135,9 @@ impl Requests {
                 }
             }
         };
-        let mut reply = find_reply(context, &query, true)?;
+        let reply = Unavailable::catch(find_reply(context, &query, true))?;
+        let is_complete = context.is_current && reply.is_some();
+        let mut reply = reply.flatten();
         let is_for_receipts = !matches!(
             query,
             Query::Headers { .. }
@@ -149,7 +151,7 @@ impl Requests {
         {
             context.inbox.push_receipt(context.now, receipt);
         }
-        if is_for_receipts && !context.is_current && matches!(reply, None | Some(Reply::Missing)) {
+        if is_for_receipts && !is_complete && matches!(reply, None | Some(Reply::Missing)) {
             (context.links).send_to_gateways(&PeerMessage::SiteQuery(peer, id, query.clone()));
         }
         if let Some(receipt) = submitted.filter(|_| reply == Some(Reply::Missing)) {
@@ -174,7 +176,7 @@ impl Requests {
         for site in std::mem::take(&mut self.changed_sites) {
             for waiter in self.waiters.remove(&site).unwrap_or_default() {
                 // The other gateways' signatures are normally on their way.
-                match find_reply(context, &waiter.query, false)? {
+                match Unavailable::catch(find_reply(context, &waiter.query, false))?.flatten() {
                     Some(reply) => context.links.send_reply(waiter.peer, waiter.id, &reply),
                     None => self.waiters.entry(site).or_default().push(waiter),
                 }
@@ -268,6 +270,7 @@ fn restore_headers(
     Ok(())
 }
 
+/// May fail with [`Unavailable`].
 pub(super) fn find_reply(
     context: &mut Context<impl Store>,
     query: &Query,
@@ -280,8 +283,7 @@ pub(super) fn find_reply(
         is_pending: matches!(*query, Query::Receipt { site, receipt_hash, .. } if context.inbox.is_pending(context.now, site, &receipt_hash)),
     };
     let mut certifier = Certifier::new(context.store, &context.manifest.parameters);
-    let reply = build_reply(&mut certifier, &situation, query);
-    let reply = (context.replica.repair_damage(reply)?.flatten())
+    let reply = build_reply(&mut certifier, &situation, query)?
         .filter(|_| certifier.incomplete_subjects.is_empty());
     if requests_signatures {
         context

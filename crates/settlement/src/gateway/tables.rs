@@ -1,15 +1,12 @@
-//! The typed rows of a gateway's store. All but the signatures, the batches, `FLEET_ID` and `IS_LOG_CONFIRMED` follow
-//! from the log alone.
+//! The typed rows of a gateway's store. A [`Table`] follows from the log alone, and is part of every snapshot. A
+//! [`LocalTable`] is one gateway's own.
 
 use super::book::Exclusions;
-use super::command::{Location, build_corruption_error};
+use super::command::build_corruption_error;
 use super::prices::{PriceChange, PriceList};
 use super::store::Store;
 use crate::merkle::NodeHash;
-use crate::{
-    Acknowledgement, FleetId, Header, Interval, LinkCommitment, Period, Price, Sequence, decode,
-    encode,
-};
+use crate::{FleetId, Header, Interval, LinkCommitment, Period, Price, Sequence, decode, encode};
 use ed25519_dalek::Signature;
 use nexbridge_log::Position;
 use nexbridge_types::NodeId;
@@ -24,20 +21,17 @@ pub(super) type Key = [u32; 2];
 
 pub(super) struct Table<Row>(pub u8, PhantomData<Row>);
 
+pub(super) struct LocalTable<Row>(pub u8, PhantomData<Row>);
+
 pub(super) const PROGRESS: Table<Progress> = Table(0, PhantomData);
 /// By interval.
 pub(super) const HEADERS: Table<Header> = Table(1, PhantomData);
 /// The newest header by period.
 pub(super) const PERIODS: Table<Header> = Table(2, PhantomData);
-/// By site.
-pub(super) const CHAINS: Table<Chain> = Table(3, PhantomData);
-/// By sequence and site. In that order, the rows of one clearing are mostly adjacent on the disk.
-pub(super) const RECEIPTS: Table<ReceiptRow> = Table(4, PhantomData);
-/// The newest receipt by period and site.
-pub(super) const PERIOD_RECEIPTS: Table<(NodeId, Sequence)> = Table(5, PhantomData);
-/// By interval and site, until the interval's deadline.
+/// By interval and site, those before their interval's deadline at the last checkpoint.
 pub(super) const TIMELY_RECEIPTS: Table<TimelyReceipt> = Table(6, PhantomData);
-/// The links that an earlier generation has matched, by interval and site.
+/// The links that an earlier generation has matched at their other end, by site and interval, while the site may
+/// still file that interval.
 pub(super) const RESTORED_MATCHES: Table<Vec<LinkCommitment>> = Table(7, PhantomData);
 /// By first interval.
 pub(super) const PRICE_CHANGES: Table<PriceChange> = Table(8, PhantomData);
@@ -52,17 +46,18 @@ pub(super) const PUBLICATIONS: Table<(PriceList, [Interval; 2])> = Table(21, Pha
 /// The sequence of the newest applied replica of the prices, which includes all earlier lists.
 pub(super) const PRICE_REPLICA_SEQUENCE: Table<u64> = Table(22, PhantomData);
 /// By interval.
-pub(super) const HEADER_SIGNATURES: Table<Vec<StoredSignature>> = Table(10, PhantomData);
+pub(super) const HEADER_SIGNATURES: LocalTable<Vec<StoredSignature>> = LocalTable(10, PhantomData);
 /// By sequence and site.
-pub(super) const ACKNOWLEDGEMENT_SIGNATURES: Table<Vec<StoredSignature>> = Table(11, PhantomData);
-/// The key in `BATCHES`, by sequence and site.
-pub(super) const BATCH_KEYS: Table<Key> = Table(30, PhantomData);
+pub(super) const ACKNOWLEDGEMENT_SIGNATURES: LocalTable<Vec<StoredSignature>> =
+    LocalTable(11, PhantomData);
+/// The newest entry that this gateway has ever applied. A start applies the entries up to it without a leader.
+pub(super) const APPLIED_POSITION: LocalTable<Position> = LocalTable(30, PhantomData);
 /// By the index of the log entry that has decided it and its index among that entry's, like `BATCH_SIGNATURES`.
-pub(super) const BATCHES: Table<Batch> = Table(31, PhantomData);
-pub(super) const BATCH_SIGNATURES: Table<Vec<StoredSignature>> = Table(32, PhantomData);
-pub(super) const FLEET_ID: Table<FleetId> = Table(12, PhantomData);
+pub(super) const BATCHES: LocalTable<Batch> = LocalTable(31, PhantomData);
+pub(super) const BATCH_SIGNATURES: LocalTable<Vec<StoredSignature>> = LocalTable(32, PhantomData);
+pub(super) const FLEET_ID: LocalTable<FleetId> = LocalTable(12, PhantomData);
 /// Whether this gateway has had evidence that the log is the newest, since it last distrusted its disk.
-pub(super) const IS_LOG_CONFIRMED: Table<bool> = Table(13, PhantomData);
+pub(super) const IS_LOG_CONFIRMED: LocalTable<bool> = LocalTable(13, PhantomData);
 /// The first interval that had no header in any earlier generation. `Interval::MAX` during a restoration.
 pub(super) const FIRST_NEW_INTERVAL: Table<Interval> = Table(14, PhantomData);
 /// By site, once it has reported to this generation: the newest receipt that it has yet to return.
@@ -106,22 +101,6 @@ impl Cursor {
     }
 }
 
-/// The receipts of one site.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Chain {
-    pub last_sequence: Sequence,
-    /// The newest receipt that an earlier generation has acknowledged and the site has yet to return.
-    pub missing_sequence: Option<Sequence>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct ReceiptRow {
-    pub location: Location,
-    /// Its `matched_links` are meaningless until `is_decided`.
-    pub acknowledgement: Acknowledgement,
-    pub is_decided: bool,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct TimelyReceipt {
     pub interval: Interval,
@@ -145,32 +124,14 @@ pub(super) struct Batch {
     pub leaves: Vec<NodeHash>,
 }
 
+fn decode_row<Row: DeserializeOwned>(table: u8, bytes: &[u8]) -> io::Result<Row> {
+    decode(bytes).ok_or_else(|| build_corruption_error(format_args!("a row of table {table}")))
+}
+
 impl<Row: Serialize + DeserializeOwned> Table<Row> {
-    fn encode_key(&self, [first, second]: Key) -> [u8; 9] {
-        let mut bytes = [self.0; 9];
-        bytes[1..5].copy_from_slice(&first.to_be_bytes());
-        bytes[5..].copy_from_slice(&second.to_be_bytes());
-        bytes
-    }
-
-    /// Returns the first key of `keys`, and the successor of the last.
-    fn encode_range(&self, keys: RangeInclusive<Key>) -> (Vec<u8>, Vec<u8>) {
-        (
-            self.encode_key(*keys.start()).to_vec(),
-            [&self.encode_key(*keys.end())[..], &[0]].concat(),
-        )
-    }
-
-    fn decode_row(&self, bytes: &[u8]) -> io::Result<Row> {
-        decode(bytes)
-            .ok_or_else(|| build_corruption_error(format_args!("a row of table {}", self.0)))
-    }
-
     pub fn get(&self, store: &impl Store, key: Key) -> io::Result<Option<Row>> {
-        store
-            .get(&self.encode_key(key))?
-            .map(|bytes| self.decode_row(&bytes))
-            .transpose()
+        let bytes = store.get_state().rows.get(&(self.0, key));
+        bytes.map(|bytes| decode_row(self.0, bytes)).transpose()
     }
 
     /// For a row that another row refers to.
@@ -180,7 +141,8 @@ impl<Row: Serialize + DeserializeOwned> Table<Row> {
     }
 
     pub fn put(&self, store: &mut impl Store, key: Key, row: &Row) -> io::Result<()> {
-        store.put(&self.encode_key(key), &encode(row))
+        (store.get_state_mut().rows).insert((self.0, key), encode(row).into());
+        Ok(())
     }
 
     pub fn delete_range(
@@ -188,22 +150,24 @@ impl<Row: Serialize + DeserializeOwned> Table<Row> {
         store: &mut impl Store,
         keys: RangeInclusive<Key>,
     ) -> io::Result<()> {
-        let (start, end) = self.encode_range(keys);
-        store.delete_range(&start..&end)
+        let keys = (self.0, *keys.start())..=(self.0, *keys.end());
+        (store.get_state_mut().rows.extract_if(keys, |_, _| true)).for_each(drop);
+        Ok(())
     }
 
+    /// Returns the first `max_count` rows in `keys`.
     pub fn scan(
         &self,
         store: &impl Store,
         keys: RangeInclusive<Key>,
         max_count: usize,
     ) -> io::Result<Vec<Row>> {
-        let (start, end) = self.encode_range(keys);
-        store
-            .scan(&start..&end, max_count)?
-            .iter()
-            .map(|bytes| self.decode_row(bytes))
-            .collect()
+        let rows = store.get_state().rows.range((self.0, *keys.start())..);
+        (rows
+            .take_while(|(key, _)| **key <= (self.0, *keys.end()))
+            .take(max_count))
+        .map(|(_, bytes)| decode_row(self.0, bytes))
+        .collect()
     }
 
     pub fn scan_all(&self, store: &impl Store) -> io::Result<Vec<Row>> {
@@ -211,23 +175,20 @@ impl<Row: Serialize + DeserializeOwned> Table<Row> {
     }
 }
 
-/// Returns the row of the newest receipt of `site`.
-pub(super) fn read_last_receipt(
-    store: &impl Store,
-    site: NodeId,
-) -> io::Result<Option<ReceiptRow>> {
-    let chain = CHAINS.get(store, [site.0, 0])?;
-    chain
-        .map(|chain| RECEIPTS.get_existing(store, [chain.last_sequence, site.0]))
-        .transpose()
-}
+impl<Row: Serialize + DeserializeOwned> LocalTable<Row> {
+    fn encode_key(&self, [first, second]: Key) -> [u8; 9] {
+        let mut bytes = [self.0; 9];
+        bytes[1..5].copy_from_slice(&first.to_be_bytes());
+        bytes[5..].copy_from_slice(&second.to_be_bytes());
+        bytes
+    }
 
-pub(super) fn read_decided_receipt(
-    store: &impl Store,
-    site: NodeId,
-    sequence: Sequence,
-) -> io::Result<Option<ReceiptRow>> {
-    Ok(RECEIPTS
-        .get(store, [sequence, site.0])?
-        .filter(|row| row.is_decided))
+    pub fn get(&self, store: &impl Store, key: Key) -> io::Result<Option<Row>> {
+        let bytes = store.read_local_row(&self.encode_key(key))?;
+        bytes.map(|bytes| decode_row(self.0, &bytes)).transpose()
+    }
+
+    pub fn put(&self, store: &mut impl Store, key: Key, row: &Row) -> io::Result<()> {
+        store.write_local_row(&self.encode_key(key), &encode(row))
+    }
 }

@@ -43,6 +43,8 @@ pub struct Fleet {
     pub black_hole: Option<NodeId>,
     /// Their messages to and from other gateways are lost.
     pub unlinked_gateways: BTreeSet<NodeId>,
+    /// Whether the messages between gateways that contain a statement are lost.
+    pub loses_bodies: bool,
     /// The probability that a datagram to or from a site is lost.
     pub datagram_loss_rate: f64,
     /// If set, the gateways have a provisional time that is this far ahead.
@@ -133,6 +135,7 @@ impl Fleet {
             black_hole: None,
             unlinked_gateways: BTreeSet::new(),
             datagram_loss_rate: 0.0,
+            loses_bodies: false,
             provisional_lead_s: None,
             has_site_clocks: false,
             site_clock_lead_s: 0,
@@ -333,6 +336,14 @@ impl Fleet {
                 && [peer, receiver]
                     .iter()
                     .any(|id| self.unlinked_gateways.contains(id))
+            {
+                continue;
+            }
+            // The scripted statements are zeros.
+            if self.loses_bodies
+                && peer.is_gateway()
+                && receiver.is_gateway()
+                && payload.windows(200).any(|bytes| bytes == [0; 200])
             {
                 continue;
             }

@@ -9,6 +9,7 @@ mod pruning;
 mod publications;
 mod rebuild;
 mod revisions;
+mod segments;
 mod site;
 mod status;
 mod tunnels;

@@ -215,27 +215,6 @@ fn deposed_leader_that_sees_a_newer_header_reports_no_loss() {
 }
 
 #[test]
-fn gateway_repairs_the_commands_that_a_close_or_a_site_asks_for() {
-    let mut fleet = start_fleet(29);
-    let list_receipts = |fleet: &mut Fleet| {
-        let pool = fleet.get_pool(0);
-        (pool.run_query(|queries| queries.list_period_receipts(0, NodeId(0), 99))).unwrap()
-    };
-    let expected = list_receipts(&mut fleet);
-    let middle_index = fleet.get_status(0).applied_index / 2;
-    (fleet.get_pool(0).get_store_mut()).remove_commands(middle_index..u64::MAX);
-    (fleet.get_pool(1).get_store_mut()).remove_commands(0..middle_index);
-    fleet.set_isolated(get_gateway_id(2), true);
-    assert_eq!(list_receipts(&mut fleet), None);
-    assert!(fleet.get_status(0).damaged_index.is_some());
-    fleet.run_for(1);
-    assert_eq!(list_receipts(&mut fleet), expected);
-    fleet.wipe_site(NodeId(2));
-    fleet.run_for(INTERVAL_S);
-    fleet.assert_settled();
-}
-
-#[test]
 fn backups_that_lack_only_receipts_are_detected_before_they_decide_anything() {
     let mut fleet = start_fleet(30);
     for _ in 0..2 {

@@ -1,17 +1,23 @@
-//! The pool's store: `pool.sqlite`, and the archive files beside it.
+//! The pool's disk. `pool.sqlite` has the log since the last snapshots and this gateway's rows. The bundles and the
+//! immutable files are beside it.
 
+mod archive;
+mod bundles;
+mod files;
+mod migration;
 mod salvage;
 
-pub(super) use salvage::salvage_log;
+pub(super) use salvage::{empty_store, salvage_log};
 
-use super::archive::{Archive, evict_file_pages};
 use super::checksum::{append_checksum, build_corruption_error, verify_command};
-use super::row_buffer::RowBuffer;
-use super::rows::{prepare_table, read_value, verify_row, write_rows};
+use super::rows::{ROW_SCHEMA, Row, read_value, verify_row, write_rows};
 use super::state_witness::{StateWitness, derive_witness_key};
-use nexbridge_log::{DurableState, Storage};
-use nexbridge_settlement::gateway::Store;
-use nexbridge_settlement::{FleetId, Period, decode, encode};
+use archive::Archive;
+use bundles::Bundles;
+use files::Files;
+use nexbridge_log::{DamagedCommand, DurableState, Snapshot, Storage};
+use nexbridge_settlement::gateway::{BundleId, Disk, FileName, Presence};
+use nexbridge_settlement::{FleetId, decode, encode};
 use nexbridge_types::SecretKey;
 use rusqlite::{Connection, ErrorCode, OptionalExtension};
 use std::fs::{self, File};
@@ -20,20 +26,25 @@ use std::ops::Range;
 use std::path::Path;
 
 const DATABASE_NAME: &str = "pool.sqlite";
-/// The keys of the pool are longer than these two. They bypass the [`RowBuffer`].
+/// The keys of the pool are longer than these.
 const STATE_KEY: &[u8] = b"";
+const SNAPSHOT_KEY: &[u8] = b"\xFD";
 const WITNESS_KEY_ROW: &[u8] = b"\xFF";
+/// Their copies in `state_copy`, without which no command could be salvaged.
+const STATE_COPY_ID: u8 = 0;
+const SNAPSHOT_COPY_ID: u8 = 1;
+
 /// With an exclusive lock, SQLite maps no sparse `-shm` file, whose use on a full disk raises SIGBUS.
 /// `secure_delete` overwrites replaced rows, which a damaged page could otherwise return.
-const SCHEMA: &str = "
+const PRAGMAS: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA cell_size_check = ON;
     PRAGMA secure_delete = FAST;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
-    PRAGMA cache_size = -65536;
-    CREATE TABLE IF NOT EXISTS commands (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);
-    CREATE TABLE IF NOT EXISTS archives (period INTEGER PRIMARY KEY, last_index INTEGER NOT NULL);
+    PRAGMA cache_size = -16384;";
+const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS entries (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS state_copy (id INTEGER PRIMARY KEY, content BLOB NOT NULL);";
 
 /// Corruption becomes [`io::ErrorKind::InvalidData`].
@@ -61,45 +72,76 @@ pub(super) fn convert_error(error: rusqlite::Error) -> io::Error {
     io::Error::other(error)
 }
 
-pub(super) fn read_durable_state(connection: &Connection) -> io::Result<DurableState> {
-    let bytes = read_value(connection, STATE_KEY)?;
-    (bytes.filter(|bytes| !bytes.is_empty()))
-        .map_or(Some(DurableState::default()), |bytes| decode(&bytes))
-        .ok_or_else(|| build_corruption_error("the log's state"))
+/// Drops the kernel's clean copies of the pages of `file`, if its file system supports that.
+fn evict_file_pages(file: &File) {
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
+fn open_database(directory: &Path) -> io::Result<Connection> {
+    let connection = Connection::open(directory.join(DATABASE_NAME)).map_err(convert_error)?;
+    (connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE")).map_err(convert_error)?;
+    Ok(connection)
+}
+
+fn create_tables(connection: &mut Connection) -> rusqlite::Result<()> {
+    connection.execute_batch(PRAGMAS)?;
+    if connection.table_exists(None, "entries")? || connection.table_exists(None, "pool_rows")? {
+        return Ok(());
+    }
+    let transaction = connection.transaction()?;
+    transaction.execute_batch(SCHEMA)?;
+    transaction.execute_batch(ROW_SCHEMA)?;
+    Row::default().write(&transaction)?;
+    transaction.commit()
 }
 
 pub(super) struct DiskStore {
     connection: Connection,
     /// The same file. It must be closed after `connection`, whose lock would end with it.
     database_file: File,
-    rows: RowBuffer,
-    committed_change_count: usize,
-    archive: Archive,
+    snapshot: Option<Snapshot>,
+    bundles: Bundles,
+    files: Files,
     witness: Option<StateWitness>,
     is_current: bool,
     /// The encoded state of the log, if the open transaction has changed it.
     uncommitted_state: Option<Vec<u8>>,
+    /// Whether that transaction may name a new bundle.
+    has_uncommitted_command: bool,
 }
 
 impl DiskStore {
     pub fn open(directory: &Path) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         salvage::install_salvaged_database(directory)?;
-        let mut connection =
-            Connection::open(directory.join(DATABASE_NAME)).map_err(convert_error)?;
-        connection.execute_batch(SCHEMA).map_err(convert_error)?;
-        prepare_table(&mut connection).map_err(convert_error)?;
-        File::open(nexbridge_fleet::files::get_parent_directory(directory))?.sync_all()?;
-        Ok(Self {
-            rows: RowBuffer::open(&connection)?,
-            committed_change_count: 0,
+        let mut connection = open_database(directory)?;
+        if migration::needs_migration(&connection)? {
+            drop(connection);
+            migration::migrate_store(directory)?;
+            connection = open_database(directory)?;
+        }
+        Self::new(directory, connection)
+    }
+
+    /// `connection` may be that of a database in another directory, which will replace the one in `directory`.
+    fn new(directory: &Path, mut connection: Connection) -> io::Result<Self> {
+        create_tables(&mut connection).map_err(convert_error)?;
+        let snapshot = read_value(&connection, SNAPSHOT_KEY)?
+            .map(|bytes| decode(&bytes).ok_or_else(|| build_corruption_error("the snapshot")));
+        let store = Self {
+            snapshot: snapshot.transpose()?,
             connection,
             database_file: File::open(directory.join(DATABASE_NAME))?,
-            archive: Archive::new(directory.join("archive")),
+            bundles: Bundles::open(directory.join("bundles"))?,
+            files: Files::open(directory)?,
             witness: None,
             is_current: false,
             uncommitted_state: None,
-        })
+            has_uncommitted_command: false,
+        };
+        File::open(directory)?.sync_all()?;
+        File::open(nexbridge_fleet::files::get_parent_directory(directory))?.sync_all()?;
+        Ok(store)
     }
 
     /// Call it before the first write. A reboot must empty `memory_directory`.
@@ -113,7 +155,7 @@ impl DiskStore {
         let key = derive_witness_key(fleet_id, secret);
         let stored_key =
             read_value(&self.connection, WITNESS_KEY_ROW)?.and_then(|bytes| bytes.try_into().ok());
-        self.write_own_row(WITNESS_KEY_ROW, &key)?;
+        self.write_row(WITNESS_KEY_ROW, &key)?;
         match StateWitness::open(memory_directory, key, stored_key, &state) {
             Ok((witness, is_current)) => {
                 self.witness = Some(witness);
@@ -127,43 +169,8 @@ impl DiskStore {
         Ok(())
     }
 
-    /// Another gateway can replace an archive that is lost, so the store writes one wherever it can.
-    pub fn set_has_peers(&mut self, has_peers: bool) {
-        self.archive.is_only_copy = !has_peers;
-    }
-
-    /// Moves some of the commands that were applied before `current_period` to the archive. The store
-    /// stays usable after an inner error, which is one of the archive's files.
-    pub fn archive_commands(
-        &mut self,
-        current_period: Period,
-        applied_index: u64,
-    ) -> io::Result<io::Result<()>> {
-        assert!(self.connection.is_autocommit(), "the pool has committed");
-        self.archive
-            .move_commands(&self.connection, current_period, applied_index)
-    }
-
-    /// Returns the number of changes of rows that were committed since the last call.
-    pub fn take_change_count(&mut self) -> usize {
-        std::mem::take(&mut self.committed_change_count)
-    }
-
-    pub fn has_unmerged_rows(&self) -> bool {
-        self.rows.has_unmerged_rows()
-    }
-
-    /// See [`RowBuffer::merge_rows`].
-    pub fn merge_rows(&mut self) -> io::Result<()> {
-        assert!(self.connection.is_autocommit(), "the pool has committed");
-        self.begin_transaction()?;
-        self.rows.merge_rows(&self.connection)?;
-        self.commit()
-    }
-
-    /// See [`Archive::is_unmounted`].
-    pub fn is_archive_unmounted(&self) -> io::Result<bool> {
-        self.archive.is_unmounted(&self.connection)
+    pub fn get_archive(&self) -> &Archive {
+        &self.files.archive
     }
 
     /// See [`verify_row`].
@@ -174,12 +181,34 @@ impl DiskStore {
     /// Makes the next reads reach the disk. A cache would hide damage until the next restart.
     pub fn evict_cached_pages(&self) -> io::Result<()> {
         evict_file_pages(&self.database_file);
-        self.archive.evict_cached_pages();
+        self.bundles.iterate_files().for_each(evict_file_pages);
         (self.connection.execute_batch("PRAGMA shrink_memory")).map_err(convert_error)
     }
 
-    fn write_own_row(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
-        write_rows(self.begin_transaction()?, [(key.to_vec(), value.to_vec())])
+    /// Like [`Self::evict_cached_pages`].
+    pub fn evict_file(&self, name: FileName) {
+        self.files.open_file(name).iter().for_each(evict_file_pages);
+    }
+
+    fn write_row_with_copy(&mut self, key: &[u8], copy_id: u8, value: &[u8]) -> io::Result<()> {
+        self.write_row(key, value)?;
+        let row = (copy_id, append_checksum(copy_id.into(), value));
+        (self.connection)
+            .prepare_cached("INSERT OR REPLACE INTO state_copy VALUES (?1, ?2)")
+            .and_then(|mut statement| statement.execute(row).map(drop))
+            .map_err(convert_error)
+    }
+
+    /// Stores `snapshot`, and deletes the commands up to `last_index`.
+    fn replace_snapshot(&mut self, snapshot: Snapshot, last_index: u64) -> io::Result<()> {
+        self.write_row_with_copy(SNAPSHOT_KEY, SNAPSHOT_COPY_ID, &encode(&snapshot))?;
+        self.snapshot = Some(snapshot);
+        let statement = "DELETE FROM entries WHERE log_index <= ?1";
+        (self
+            .connection
+            .execute(statement, [last_index.cast_signed()])
+            .map(drop))
+        .map_err(convert_error)
     }
 
     fn begin_transaction(&mut self) -> io::Result<&Connection> {
@@ -198,68 +227,110 @@ impl Storage for DiskStore {
     }
 
     fn read_state(&self) -> io::Result<DurableState> {
-        read_durable_state(&self.connection)
+        let bytes = read_value(&self.connection, STATE_KEY)?;
+        (bytes.filter(|bytes| !bytes.is_empty()))
+            .map_or(Some(DurableState::default()), |bytes| decode(&bytes))
+            .ok_or_else(|| build_corruption_error("the log's state"))
     }
 
     fn write_state(&mut self, state: &DurableState) -> io::Result<()> {
         let state = encode(state);
-        self.write_own_row(STATE_KEY, &state)?;
-        // Without the state, no command could be salvaged.
-        (self.connection)
-            .prepare_cached("INSERT OR REPLACE INTO state_copy VALUES (0, ?1)")
-            .and_then(|mut statement| statement.execute([append_checksum(0, &state)]))
-            .map_err(convert_error)?;
+        self.write_row_with_copy(STATE_KEY, STATE_COPY_ID, &state)?;
         self.uncommitted_state = Some(state);
         Ok(())
     }
 
     fn read_command(&self, index: u64) -> io::Result<Vec<u8>> {
         let content = (self.connection)
-            .prepare_cached("SELECT content FROM commands WHERE log_index = ?1")
+            .prepare_cached("SELECT content FROM entries WHERE log_index = ?1")
             .and_then(|mut statement| statement.query_row([index.cast_signed()], |row| row.get(0)))
             .optional()
             .map_err(convert_error)?;
-        match content.and_then(|content| verify_command(index, content).ok()) {
-            Some(command) => Ok(command),
-            None => self.archive.read_command(&self.connection, index),
-        }
+        let damage = DamagedCommand {
+            index,
+            file_indexes: index..index + 1,
+        };
+        Ok((content.and_then(|content| verify_command(index, content).ok())).ok_or(damage)?)
+    }
+
+    fn get_snapshot(&self) -> Option<&Snapshot> {
+        self.snapshot.as_ref()
+    }
+
+    fn write_snapshot(&mut self, snapshot: Snapshot) -> io::Result<()> {
+        let index = snapshot.position.index;
+        self.replace_snapshot(snapshot, index)
     }
 
     fn write_command(&mut self, index: u64, command: &[u8]) -> io::Result<()> {
-        (self.archive).check_command(&self.connection, index, command)?;
+        self.has_uncommitted_command = true;
         let row = (index.cast_signed(), append_checksum(index, command));
         self.begin_transaction()?
-            .prepare_cached("INSERT OR REPLACE INTO commands VALUES (?1, ?2)")
+            .prepare_cached("INSERT OR REPLACE INTO entries VALUES (?1, ?2)")
             .and_then(|mut statement| statement.execute(row).map(drop))
             .map_err(convert_error)
     }
 }
 
-impl Store for DiskStore {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.rows.get_value(&self.connection, key)
+impl Disk for DiskStore {
+    fn read_row(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        read_value(&self.connection, key)
     }
 
-    fn put(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
-        self.begin_transaction()?;
-        self.rows.put_value(key, value);
-        Ok(())
+    fn write_row(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
+        write_rows(self.begin_transaction()?, [(key.to_vec(), value.to_vec())])
     }
 
-    fn delete_range(&mut self, keys: Range<&[u8]>) -> io::Result<()> {
-        self.begin_transaction()?;
-        self.rows.delete_range(&self.connection, keys)
+    fn compact_log(&mut self, snapshot: Snapshot) -> io::Result<()> {
+        let previous_index = (self.snapshot.as_ref()).map_or(0, |previous| previous.position.index);
+        self.replace_snapshot(snapshot, previous_index)
     }
 
-    fn scan(&self, keys: Range<&[u8]>, max_count: usize) -> io::Result<Vec<Vec<u8>>> {
-        self.rows.scan_values(&self.connection, keys, max_count)
+    fn get_bundle_length(&self, id: BundleId) -> Option<usize> {
+        self.bundles.get_length(id)
+    }
+
+    fn read_bundle(&self, id: BundleId, offsets: Range<usize>) -> Option<Vec<u8>> {
+        self.bundles.read_bundle(id, offsets)
+    }
+
+    fn write_bundle(&mut self, id: BundleId, content: &[u8]) -> io::Result<()> {
+        self.bundles.write_bundle(id, content)
+    }
+
+    fn retain_bundles(&mut self, is_needed: &dyn Fn(BundleId) -> bool) -> io::Result<()> {
+        self.bundles.retain_bundles(is_needed)
+    }
+
+    fn find_file(&self, name: FileName) -> Presence {
+        self.files.find_file(name)
+    }
+
+    fn read_file(&self, name: FileName, offsets: Range<u64>) -> Option<Vec<u8>> {
+        self.files.read_file(name, offsets)
+    }
+
+    fn write_file(&mut self, name: FileName, offset: u64, content: &[u8]) -> io::Result<()> {
+        self.files.write_file(name, offset, content)
+    }
+
+    fn finish_file(&mut self, name: FileName) -> io::Result<()> {
+        self.files.finish_file(name)
+    }
+
+    fn retain_state_files(&mut self, names: &[FileName]) -> io::Result<()> {
+        self.files.retain_state_files(names)
     }
 
     fn commit(&mut self) -> io::Result<()> {
+        self.files.sync_unfinished_files()?;
         if self.connection.is_autocommit() {
             return Ok(());
         }
-        self.committed_change_count += self.rows.prepare_commit(&self.connection)?;
+        // A bundle must be durable before the first command that names it.
+        if std::mem::take(&mut self.has_uncommitted_command) {
+            self.bundles.sync_bundles()?;
+        }
         let commit = || {
             self.connection
                 .execute_batch("COMMIT")

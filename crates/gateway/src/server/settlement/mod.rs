@@ -1,13 +1,12 @@
 //! Runs the gateway's [`nexbridge_settlement::gateway::Pool`] on its own thread and disk, and serves it.
 //! Its links to the other gateways have another thread, and a socket of their own.
 
-mod archive;
+mod archiver;
 mod checksum;
 mod disk;
 mod link_thread;
 pub(super) mod routes;
-mod row_buffer;
-mod row_cache;
+
 mod rows;
 mod scrubber;
 mod service;

@@ -1,7 +1,7 @@
 //! Reads the whole store in the background, so that damage is repaired while another copy is still intact.
 
 use super::disk::DiskStore;
-use nexbridge_settlement::gateway::Pool;
+use nexbridge_settlement::gateway::{FileName, Pool};
 use nexbridge_types::Instant;
 use std::io;
 use std::ops::Range;
@@ -19,10 +19,14 @@ const PASS_DELAY: Duration = Duration::from_secs(30);
 enum Phase {
     #[default]
     Idle,
-    /// The values wrap around at `entry_count`. They start at random, so frequent restarts skip no entry for good.
+    /// Those after the snapshot, with their bundles.
     Entries {
-        offsets: Range<u64>,
-        entry_count: u64,
+        indexes: Range<u64>,
+    },
+    /// Last first. They start at random, so frequent restarts skip no file for good.
+    Files {
+        names: Vec<FileName>,
+        chunk_index: u64,
     },
     Rows {
         next_key: Vec<u8>,
@@ -33,22 +37,15 @@ enum Phase {
 pub(super) struct Scrubber {
     phase: Phase,
     deadline: Instant,
-    /// Fetching all periods of an unmounted disk would fill the one below it, so the scrubber waits.
-    pub is_archive_unmounted: bool,
 }
 
 impl Scrubber {
-    /// The pool fetches a damaged entry from another gateway. A damaged row is an `InvalidData` error.
+    /// The pool fetches a damaged entry, bundle or file from another gateway. A damaged row is an `InvalidData` error.
     pub fn run_due_step(&mut self, now: Instant, pool: &mut Pool<DiskStore>) -> io::Result<()> {
         if now < self.deadline {
             return Ok(());
         }
-        self.is_archive_unmounted = pool.get_store().is_archive_unmounted()?;
-        if self.is_archive_unmounted {
-            self.phase = Phase::Idle;
-        } else {
-            self.read_batch(now, pool)?;
-        }
+        self.read_batch(now, pool)?;
         let is_idle = matches!(self.phase, Phase::Idle);
         self.deadline = now + if is_idle { PASS_DELAY } else { STEP_PERIOD };
         Ok(())
@@ -62,19 +59,36 @@ impl Scrubber {
             match &mut self.phase {
                 Phase::Idle => {
                     pool.get_store().evict_cached_pages()?;
-                    let entry_count = status.applied_index;
-                    let first_offset = rand::random_range(0..=entry_count);
                     self.phase = Phase::Entries {
-                        offsets: first_offset..first_offset + entry_count,
-                        entry_count,
+                        indexes: status.snapshot_index + 1..status.applied_index + 1,
                     };
                 }
-                Phase::Entries {
-                    offsets,
-                    entry_count,
-                } => match offsets.next() {
-                    Some(offset) => length = pool.verify_log_entry(offset % *entry_count + 1)?,
-                    // Rows are repaired by a replay, which would stop at an unreadable entry.
+                Phase::Entries { indexes } => match indexes.next() {
+                    Some(index) => length = pool.verify_log_entry(index)?,
+                    None => {
+                        let mut names = pool.list_files();
+                        let first_index = rand::random_range(0..=names.len());
+                        names.rotate_left(first_index);
+                        self.phase = Phase::Files {
+                            names,
+                            chunk_index: 0,
+                        };
+                    }
+                },
+                Phase::Files { names, chunk_index } => match names.last() {
+                    Some(&name) => {
+                        if *chunk_index == 0 {
+                            pool.get_store().evict_file(name);
+                        }
+                        if let Some(chunk_length) = pool.verify_chunk(name, *chunk_index) {
+                            length = chunk_length;
+                            *chunk_index += 1;
+                        } else {
+                            names.pop();
+                            *chunk_index = 0;
+                        }
+                    }
+                    // A damaged row makes the gateway start again, which would stop at an unreadable entry.
                     None if pool.get_status(now).damaged_index.is_some() => {
                         self.phase = Phase::Idle;
                         break;

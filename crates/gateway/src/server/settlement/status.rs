@@ -22,6 +22,11 @@ pub(super) fn describe_status(
             "; log entry {index} is unreadable here, and no other gateway has supplied it yet"
         );
     }
+    if let Some((file_count, newest_name)) = status.and_then(|status| status.missing_files) {
+        description += &format!(
+            "; {file_count} of this gateway's files of receipts are missing or damaged, and no other gateway has supplied them yet (the newest is {newest_name})"
+        );
+    }
     SettlementStatus {
         state,
         description,

@@ -1,6 +1,7 @@
 //! The pool's thread. A failure of its disk stops settlement at this gateway, and nothing else.
 
-use super::disk::{DiskStore, salvage_log};
+use super::archiver::Archiver;
+use super::disk::{DiskStore, empty_store, salvage_log};
 use super::link_thread::{LinkHandle, LinkInput};
 use super::scrubber::Scrubber;
 use super::site_queue::SiteQueue;
@@ -9,17 +10,16 @@ use super::step_latency::StepLatency;
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_migration::manifest::version_1::is_version_1;
 use nexbridge_node::{read_clock, read_wall_clock};
-use nexbridge_settlement::Period;
 use nexbridge_settlement::gateway::{Pool, PoolStatus, Workers, build_withdrawal};
 use nexbridge_types::{Instant, Manifest, NodeId, SecretKey, ServiceEvent};
 use std::collections::BTreeSet;
+use std::io;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use std::{fs, io};
 
 /// Beyond this many queued bytes, a site's message is dropped, and the site repeats it. A gateway's is
 /// dropped beyond twice as many.
@@ -28,9 +28,6 @@ const MAX_QUEUED_LENGTH: usize = 64 << 20;
 const MAX_STEP_SITE_MESSAGE_COUNT: usize = 512;
 /// The inputs of this period share one commit, one log entry and one message to each gateway.
 const MIN_STEP_PERIOD: Duration = Duration::from_millis(10);
-/// The store's buffered rows are merged once no step has changed more than `MAX_IDLE_CHANGE_COUNT` for this long.
-const MERGE_DELAY: Duration = Duration::from_secs(2);
-const MAX_IDLE_CHANGE_COUNT: usize = 64;
 const RESTART_DELAY: Duration = Duration::from_secs(5);
 /// A corrupt store is replaced by one with its log, and then by an empty one. Further copies that are
 /// corrupt before they have been current would only fill the disk.
@@ -94,7 +91,7 @@ impl InputQueue {
 pub(super) struct Shared {
     /// The error while the pool is not running.
     pub status: Mutex<Result<PoolStatus, String>>,
-    /// Why the last attempt to move commands to the archive has failed.
+    /// Why the last attempt to move segments to the archive has failed.
     pub archive_error: Mutex<Option<String>>,
     /// When the pool was last current, or the gateway started, as an [`Instant`].
     pub last_current_time: AtomicU64,
@@ -189,7 +186,7 @@ impl Worker {
             _ => {}
         }
         let path = self.directory.with_extension(suffix);
-        let outcome = fs::rename(&self.directory, &path);
+        let outcome = empty_store(&self.directory, &path);
         match &outcome {
             Ok(()) => log::warn!(
                 "the corrupt files are now in {}; fetching the log from the other gateways",
@@ -241,13 +238,12 @@ impl Worker {
             )?;
         }
         let mut earliest_step_time = read_clock();
-        let mut archive_retry_time = earliest_step_time;
+        let mut archiver = Archiver::default();
         let mut latency = StepLatency::default();
         let mut scrubber = Scrubber::default();
-        let mut merge_time = earliest_step_time;
+
         loop {
-            let is_merging = pool.get_store().has_unmerged_rows() && read_clock() >= merge_time;
-            let timeout = if self.site_messages.is_empty() && !is_merging {
+            let timeout = if self.site_messages.is_empty() {
                 pool.poll_timeout() - read_clock()
             } else {
                 Duration::ZERO
@@ -302,23 +298,9 @@ impl Worker {
             }
             let start_time = read_clock();
             let status = self.finish_step(&mut pool)?;
-            let store = pool.get_store_mut();
-            if store.take_change_count() > MAX_IDLE_CHANGE_COUNT {
-                merge_time = start_time + MERGE_DELAY;
-            } else if is_merging {
-                store.merge_rows()?;
-            }
-            if let Some(period) = status.period
-                && self.site_messages.is_empty()
-                && start_time >= archive_retry_time
-                && !self.archive_commands(
-                    pool.get_store_mut(),
-                    period,
-                    status.applied_index,
-                    scrubber.is_archive_unmounted,
-                )?
-            {
-                archive_retry_time = start_time + RESTART_DELAY;
+            if let Some(period) = status.period {
+                archiver.run_due_step(start_time, &pool, period)?;
+                self.shared.lock_archive_error().clone_from(&archiver.error);
             }
             if status.is_current && self.site_messages.is_empty() {
                 scrubber.run_due_step(start_time, &mut pool)?;
@@ -344,40 +326,6 @@ impl Worker {
                 .store(read_clock().0, Ordering::Relaxed);
         }
         Ok(status)
-    }
-
-    /// Returns `false` if the archive's files have failed, which the status then reports.
-    fn archive_commands(
-        &self,
-        store: &mut DiskStore,
-        period: Period,
-        applied_index: u64,
-        is_unmounted: bool,
-    ) -> io::Result<bool> {
-        store.set_has_peers(
-            self.get_manifest()
-                .parameters
-                .gateways
-                .iterate_indexes()
-                .count()
-                > 1,
-        );
-        let directory = self.directory.join("archive");
-        let message = match store.archive_commands(period, applied_index)? {
-            Err(error) => Some(format!("cannot write in {}: {error}", directory.display())),
-            Ok(()) => is_unmounted.then(|| {
-                format!(
-                    "{} has lost its files; mount their disk, or remove the directory to fetch them again",
-                    directory.display()
-                )
-            }),
-        };
-        let mut archive_error = self.shared.lock_archive_error();
-        if let Some(message) = message.as_ref().filter(|_| message != *archive_error) {
-            log::error!("{message}");
-        }
-        *archive_error = message;
-        Ok(archive_error.is_none())
     }
 
     fn account_for_event(&mut self, event: &ServiceEvent) {

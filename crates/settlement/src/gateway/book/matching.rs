@@ -1,12 +1,11 @@
 //! Decides each record's counterparty: the neighbor, if both receipts precede the interval's deadline
 //! and list the same commitment, and otherwise the pool.
 
-use super::{Book, Decision};
-use crate::gateway::store::Store;
-use crate::gateway::tables::{
-    DEFERRED_RECEIPTS, RECEIPTS, RESTORED_MATCHES, TIMELY_RECEIPTS, TimelyReceipt,
-};
-use crate::{Interval, LinkCommitment, Receipt};
+use super::Book;
+use crate::gateway::claim::Claim;
+use crate::gateway::store::{ReceiptRow, Store};
+use crate::gateway::tables::{DEFERRED_RECEIPTS, RESTORED_MATCHES, TimelyReceipt};
+use crate::{Interval, LinkCommitment};
 use nexbridge_types::NodeId;
 use std::io;
 
@@ -15,36 +14,34 @@ impl Book {
     pub(super) fn match_receipt(
         &mut self,
         store: &mut impl Store,
-        receipt: &Receipt,
+        receipt: Claim,
     ) -> io::Result<()> {
         let (site, interval) = (receipt.site, receipt.get_last_interval());
         let entry = TimelyReceipt {
             interval: interval.unwrap_or(0),
             site,
             sequence: receipt.sequence,
-            links: receipt.links.clone(),
+            links: receipt.links,
         };
         let Some(interval) =
             interval.filter(|interval| *interval >= self.progress.first_open_interval)
         else {
-            let decision = self.decide_receipt(store, &entry, false)?;
-            self.decisions.extend(decision);
-            return Ok(());
+            return self.decide_late_receipt(store, &entry);
         };
-        TIMELY_RECEIPTS.put(store, [interval, site.0], &entry)?;
+        let peers = Vec::from_iter(entry.links.iter().map(|link| link.peer));
         let previous = self.timely_receipts.insert((interval, site), entry);
         assert!(
             previous.is_none(),
             "the intervals of a site's receipts increase"
         );
-        for id in receipt.links.iter().map(|link| link.peer).chain([site]) {
+        for id in peers.into_iter().chain([site]) {
             let has_filed =
                 |link: &LinkCommitment| self.timely_receipts.contains_key(&(interval, link.peer));
             if let Some(entry) = self.timely_receipts.get(&(interval, id))
                 && entry.links.iter().all(has_filed)
+                && let Some(row) = self.find_matches(store, entry, true)?
             {
-                let decision = self.decide_receipt(store, entry, true)?;
-                self.decisions.extend(decision);
+                self.insert_decision(store, row)?;
             }
         }
         Ok(())
@@ -59,27 +56,37 @@ impl Book {
         let mut keys = Vec::from_iter(self.timely_receipts.keys().copied().filter(is_expired));
         keys.sort_unstable();
         for key in &keys {
-            let decision = self.decide_receipt(store, &self.timely_receipts[key], true)?;
-            self.decisions.extend(decision);
+            if let Some(row) = self.find_matches(store, &self.timely_receipts[key], true)? {
+                self.insert_decision(store, row)?;
+            }
         }
         self.timely_receipts.retain(|key, _| !is_expired(key));
         self.progress.first_open_interval =
             self.progress.first_open_interval.max(last_interval + 1);
-        TIMELY_RECEIPTS.delete_range(store, [0; 2]..=[last_interval, u32::MAX])
+        Ok(())
+    }
+
+    pub(super) fn decide_late_receipt(
+        &mut self,
+        store: &mut impl Store,
+        entry: &TimelyReceipt,
+    ) -> io::Result<()> {
+        let row = self.find_matches(store, entry, false)?;
+        row.map_or(Ok(()), |row| self.insert_decision(store, row))
     }
 
     /// Returns `None` if the receipt was decided before, or has to wait for a site.
-    pub(super) fn decide_receipt(
+    fn find_matches(
         &self,
         store: &mut impl Store,
         entry: &TimelyReceipt,
         is_timely: bool,
-    ) -> io::Result<Option<Decision>> {
-        let key = [entry.sequence, entry.site.0];
-        let mut row = RECEIPTS.get_existing(store, key)?;
-        if row.is_decided {
+    ) -> io::Result<Option<ReceiptRow>> {
+        let chain = store.get_state().find_chain(entry.site);
+        let row = chain.and_then(|chain| chain.find_row(entry.sequence));
+        let Some(mut row) = row.copied().filter(|row| !row.is_decided()) else {
             return Ok(None);
-        }
+        };
         let mut awaited_site = None;
         for (link_index, link) in entry.links.iter().enumerate() {
             let reverse_link = LinkCommitment {
@@ -91,8 +98,8 @@ impl Book {
                 && peer_entry.is_some_and(|peer_entry| peer_entry.links.contains(&reverse_link));
             if !is_matched && self.progress.generation > 0 {
                 // The peer may have saved this record before the log lost both receipts.
-                is_matched = (RESTORED_MATCHES.get(store, [entry.interval, link.peer.0])?)
-                    .is_some_and(|links| links.contains(&reverse_link));
+                is_matched = (RESTORED_MATCHES.get(store, [entry.site.0, entry.interval])?)
+                    .is_some_and(|links| links.contains(link));
             }
             row.acknowledgement.matched_links |= u64::from(is_matched) << link_index;
             for site in [link.peer, entry.site] {
@@ -103,11 +110,10 @@ impl Book {
         }
         if let Some(site) = awaited_site {
             DEFERRED_RECEIPTS.put(store, [site.0, entry.site.0], &(site, entry.clone()))?;
+            // The matches so far stay.
+            store.get_state_mut().insert_receipt(row);
+            return Ok(None);
         }
-        row.is_decided = awaited_site.is_none();
-        RECEIPTS.put(store, key, &row)?;
-        Ok(row
-            .is_decided
-            .then_some(Decision::Acknowledgement(row.acknowledgement)))
+        Ok(Some(row))
     }
 }

@@ -13,17 +13,16 @@ pub(super) use exclusions::{
     ExcludedSites, ExclusionList, ExclusionReplica, Exclusions, verify_exclusion_replica,
 };
 
-use super::command::{Command, Item, Location};
-use super::parallel::Workers;
-use super::store::Store;
+use super::command::{Command, Item};
+use super::store::{Database, DecisionId, Disk, ReceiptRow, Store};
 use super::tables::{
-    CHAINS, Cursor, EXCLUSIONS, FIRST_NEW_INTERVAL, HEADERS, PERIODS, PRICE_REPLICA_SEQUENCE,
-    PROGRESS, Progress, TIMELY_RECEIPTS, TimelyReceipt,
+    Cursor, EXCLUSIONS, FIRST_NEW_INTERVAL, HEADERS, PERIODS, PRICE_REPLICA_SEQUENCE, PROGRESS,
+    Progress, TIMELY_RECEIPTS, TimelyReceipt,
 };
-use crate::{Acknowledgement, Header, Interval};
+use crate::{Acknowledgement, Header, Interval, Period};
 use nexbridge_log::Position;
 use nexbridge_types::{Manifest, NodeId};
-use receipts::{Digest, compute_digests};
+pub(super) use receipts::predict_period_sum;
 use rustc_hash::FxHashMap;
 use std::io;
 
@@ -35,9 +34,8 @@ pub(super) enum Decision {
 }
 
 pub(super) struct Book {
-    /// Equal to the stored row between calls.
     pub progress: Progress,
-    /// A copy of `TIMELY_RECEIPTS`, because each receipt looks up all of its neighbors' neighbors.
+    /// Each receipt looks up all of its neighbors' neighbors, so only a checkpoint writes these to `TIMELY_RECEIPTS`.
     timely_receipts: FxHashMap<(Interval, NodeId), TimelyReceipt>,
     /// A copy of `FIRST_NEW_INTERVAL`.
     first_new_interval: Option<Interval>,
@@ -45,7 +43,9 @@ pub(super) struct Book {
     pub exclusions: Exclusions,
     /// A copy of `PRICE_REPLICA_SEQUENCE`.
     pub price_replica_sequence: Option<u64>,
-    /// The number of rows in `CHAINS`.
+    /// Of the next acknowledgement that the current entry decides.
+    next_decision: DecisionId,
+    /// The number of sites with a receipt.
     chain_count: usize,
     /// For the caller to take.
     pub decisions: Vec<Decision>,
@@ -62,7 +62,8 @@ impl Book {
             first_new_interval: FIRST_NEW_INTERVAL.get(store, [0; 2])?,
             exclusions: EXCLUSIONS.get(store, [0; 2])?.unwrap_or_default(),
             price_replica_sequence: PRICE_REPLICA_SEQUENCE.get(store, [0; 2])?,
-            chain_count: CHAINS.scan_all(store)?.len(),
+            next_decision: DecisionId::default(),
+            chain_count: store.get_state().get_chains().len(),
             decisions: Vec::new(),
         })
     }
@@ -83,13 +84,18 @@ impl Book {
     /// Applies the entry after `progress.applied`. `command` is `None` for one of Raft's own entries.
     pub fn apply_entry(
         &mut self,
-        store: &mut impl Store,
-        (manifest, workers): (&Manifest, &Workers),
+        store: &mut Database<impl Disk>,
+        manifest: &Manifest,
         position: Position,
         command: Option<Command>,
     ) -> io::Result<()> {
         assert_eq!(position.index, self.progress.applied.index + 1);
         assert!(self.has_weights(manifest));
+        self.next_decision = DecisionId {
+            log_index: position.index,
+            acknowledgement_index: 0,
+        };
+        let is_deadline = matches!(command, Some(Command::Deadline(_)));
         match command {
             None => {}
             Some(Command::Test) => log::info!("applied the test command"),
@@ -118,25 +124,53 @@ impl Book {
             }
             Some(Command::Admission(sequence)) => self.admit_sites(store, sequence)?,
             Some(Command::Items(items)) => {
-                let digests = compute_digests(store, workers, &items)?;
-                for (item_index, (item, digest)) in items.iter().zip(digests).enumerate() {
-                    let location = Location {
-                        log_index: position.index,
-                        item_index,
-                    };
-                    self.apply_item(store, manifest, location, item, digest)?;
+                for item in items {
+                    self.apply_item(store, manifest, item)?;
                 }
             }
         }
         self.progress.applied = position;
+        self.chain_count = store.get_state().get_chains().len();
+        let open_period = self.find_open_period(store)?;
+        if (store.get_state()).is_checkpoint_due(position.index, is_deadline.then_some(open_period))
+        {
+            self.write_rows(store)?;
+            store.begin_checkpoint(position, open_period);
+        }
+        Ok(())
+    }
+
+    /// Returns the first period with an interval whose deadline has not passed.
+    pub fn find_open_period(&self, store: &impl Store) -> io::Result<Period> {
+        let header = HEADERS.get(store, [self.progress.first_open_interval, 0])?;
+        let cursor_period = self.progress.cursor.map_or(0, |cursor| cursor.period);
+        Ok(header.map_or(cursor_period, |header| header.period))
+    }
+
+    /// Writes the rows that only [`Self::open`] reads.
+    fn write_rows(&self, store: &mut impl Store) -> io::Result<()> {
+        TIMELY_RECEIPTS.delete_range(store, [0; 2]..=[u32::MAX; 2])?;
+        for (&(interval, site), entry) in &self.timely_receipts {
+            TIMELY_RECEIPTS.put(store, [interval, site.0], entry)?;
+        }
         PROGRESS.put(store, [0; 2], &self.progress)
+    }
+
+    /// Makes the acknowledgement in `row` final.
+    fn insert_decision(&mut self, store: &mut impl Store, mut row: ReceiptRow) -> io::Result<()> {
+        row.decision = Some(self.next_decision);
+        self.next_decision.acknowledgement_index += 1;
+        store.get_state_mut().insert_receipt(row);
+        self.decisions
+            .push(Decision::Acknowledgement(row.acknowledgement));
+        self.prune_restored_matches(store, &row.acknowledgement)
     }
 
     /// Whether applying `item` now would change anything.
     pub fn is_acceptable(&self, store: &impl Store, item: &Item) -> io::Result<bool> {
         match item {
-            Item::Receipt(receipt, _) => self.is_next_receipt(store, &receipt.value),
-            Item::RestoredReceipt(receipt, _) => self.lacks_receipt(store, &receipt.value),
+            Item::Receipt(claim, _) => self.is_next_receipt(store, claim),
+            Item::RestoredReceipt(claim, _) => Ok(self.lacks_receipt(store, claim)),
             Item::RestoredHeader(header) => self.lacks_header(store, header),
             &Item::Report(site, last_sequence) => self.is_new_report(store, site, last_sequence),
             Item::RestoredExclusionList(list) => Ok(list.sequence > self.exclusions.list.sequence),
@@ -147,23 +181,19 @@ impl Book {
         &mut self,
         store: &mut impl Store,
         manifest: &Manifest,
-        location: Location,
-        item: &Item,
-        digest: Option<Digest>,
+        item: Item,
     ) -> io::Result<()> {
-        if !self.is_acceptable(store, item)? {
+        if !self.is_acceptable(store, &item)? {
             return Ok(());
         }
         match item {
-            Item::Receipt(receipt, sum) => {
-                self.accept_receipt(store, manifest, location, (&receipt.value, *sum), digest)
+            Item::Receipt(claim, sums) => self.accept_receipt(store, manifest, claim, &sums),
+            Item::RestoredReceipt(claim, acknowledgement) => {
+                self.restore_receipt(store, &claim, acknowledgement)
             }
-            Item::RestoredReceipt(receipt, acknowledgement) => {
-                self.restore_receipt(store, location, &receipt.value, acknowledgement)
-            }
-            Item::RestoredHeader(header) => self.restore_header(store, header),
-            &Item::Report(site, last_sequence) => self.apply_report(store, site, last_sequence),
-            Item::RestoredExclusionList(list) => self.restore_exclusion_list(store, list),
+            Item::RestoredHeader(header) => self.restore_header(store, &header),
+            Item::Report(site, last_sequence) => self.apply_report(store, site, last_sequence),
+            Item::RestoredExclusionList(list) => self.restore_exclusion_list(store, &list),
         }
     }
 

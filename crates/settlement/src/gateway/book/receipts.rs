@@ -1,86 +1,48 @@
 //! Which receipts the log accepts, and everything in their acknowledgements but the matches.
 
 use super::Book;
-use crate::gateway::command::{Item, Location, build_corruption_error};
-use crate::gateway::parallel::Workers;
-use crate::gateway::store::Store;
-use crate::gateway::tables::{
-    CHAINS, Chain, Cursor, HEADERS, PERIOD_RECEIPTS, PERIODS, RECEIPTS, ReceiptRow,
-    UNRETURNED_SEQUENCES, read_last_receipt,
-};
-use crate::{Acknowledgement, Commitment, Period, Receipt, ReceiptHash};
+use crate::gateway::claim::{Claim, PeriodSums};
+use crate::gateway::command::build_corruption_error;
+use crate::gateway::store::{BodyLocation, ReceiptRow, Store};
+use crate::gateway::tables::{Cursor, HEADERS, PERIODS, UNRETURNED_SEQUENCES};
+use crate::{Acknowledgement, Commitment, Period, Receipt};
 use nexbridge_types::{Manifest, NodeId};
 use std::io;
 
-/// The costly part of an acknowledgement.
-pub(super) struct Digest {
-    receipt_hash: ReceiptHash,
-    /// The site's sum in the receipt's period before it, and with it.
-    previous_sum: Commitment,
-    period_sum: Commitment,
-}
-
-impl Digest {
-    /// Returns `None` if either commitment is invalid.
-    fn compute(receipt: &Receipt, sum: Commitment, previous_sum: Commitment) -> Option<Self> {
-        Some(Self {
-            receipt_hash: receipt.compute_hash(),
-            previous_sum,
-            period_sum: (previous_sum.decompress()? + sum.decompress()?).compress(),
-        })
-    }
-}
-
 /// The default commitment is that of the empty sum.
-fn read_period_sum(store: &impl Store, site: NodeId, period: Period) -> io::Result<Commitment> {
-    let last = read_last_receipt(store, site)?.map(|row| row.acknowledgement);
-    Ok((last.filter(|last| last.period == period))
-        .map_or_else(Commitment::default, |last| last.period_sum))
+fn get_period_sum(store: &impl Store, site: NodeId, period: Period) -> Commitment {
+    let last = store
+        .get_state()
+        .find_last_receipt(site)
+        .map(|row| row.acknowledgement);
+    (last.filter(|last| last.period == period))
+        .map_or_else(Commitment::default, |last| last.period_sum)
 }
 
-/// Computes the digests of the receipts in `items` in parallel. An earlier item may outdate one.
-pub(super) fn compute_digests(
+/// Returns the sum to which the log will add `receipt`, unless the applied state is behind.
+pub(in crate::gateway) fn predict_period_sum(
     store: &impl Store,
-    workers: &Workers,
-    items: &[Item],
-) -> io::Result<Vec<Option<Digest>>> {
-    let read_input = |item| {
-        let &Item::Receipt(ref receipt, sum) = item else {
-            return Ok(None);
-        };
-        let receipt = &receipt.value;
-        let mut previous_sum = Commitment::default();
-        if let Some(interval) = receipt.get_last_interval()
-            && let Some(header) = HEADERS.get(store, [interval, 0])?
-        {
-            previous_sum = read_period_sum(store, receipt.site, header.period)?;
-        }
-        Ok(Some((receipt, sum, previous_sum)))
+    receipt: &Receipt,
+) -> io::Result<Commitment> {
+    let header = match receipt.get_last_interval() {
+        Some(interval) => HEADERS.get(store, [interval, 0])?,
+        None => None,
     };
-    let inputs = items
-        .iter()
-        .map(read_input)
-        .collect::<io::Result<Vec<_>>>()?;
-    Ok(workers.map_inputs(&inputs, |input| {
-        let (receipt, sum, previous_sum) = (*input)?;
-        Digest::compute(receipt, sum, previous_sum)
+    Ok(header.map_or_else(Commitment::default, |header| {
+        get_period_sum(store, receipt.site, header.period)
     }))
 }
 
 impl Book {
     /// The first receipt for a sequence wins. It must continue its predecessor within one period.
-    pub(super) fn is_next_receipt(
-        &self,
-        store: &impl Store,
-        receipt: &Receipt,
-    ) -> io::Result<bool> {
+    pub(super) fn is_next_receipt(&self, store: &impl Store, receipt: &Claim) -> io::Result<bool> {
         if self.progress.is_restoring || self.progress.cursor.is_none() {
             return Ok(false);
         }
         let Some(ReceiptRow {
             acknowledgement: previous,
             ..
-        }) = read_last_receipt(store, receipt.site)?
+        }) = store.get_state().find_last_receipt(receipt.site)
         else {
             return Ok(receipt.sequence == 0);
         };
@@ -97,9 +59,8 @@ impl Book {
         &mut self,
         store: &mut impl Store,
         manifest: &Manifest,
-        location: Location,
-        (receipt, sum): (&Receipt, Commitment),
-        digest: Option<Digest>,
+        receipt: Claim,
+        sums: &PeriodSums,
     ) -> io::Result<()> {
         let site = receipt.site;
         let (period, next) = match receipt.get_last_interval() {
@@ -115,32 +76,27 @@ impl Book {
                 (first.period, first)
             }
         };
-        let previous_sum = read_period_sum(store, site, period)?;
-        let digest = (digest.filter(|digest| digest.previous_sum == previous_sum))
-            .or_else(|| Digest::compute(receipt, sum, previous_sum))
+        let period_sum = (sums.add_receipt(get_period_sum(store, site, period)))
             .ok_or_else(|| build_corruption_error(format_args!("a commitment of site {site}")))?;
         let weight_kwh = manifest.get_weight_kwh(site, next.weight_revision);
         let acknowledgement = Acknowledgement {
-            fleet_id: receipt.fleet_id,
+            fleet_id: manifest.parameters.fleet_id,
             site,
             sequence: receipt.sequence,
-            receipt_hash: digest.receipt_hash,
+            receipt_hash: receipt.receipt_hash,
             matched_links: 0,
             period,
-            period_sum: digest.period_sum,
+            period_sum,
             next_interval: next.interval,
             next_weight_kwh: weight_kwh
                 .try_into()
                 .expect("a valid manifest limits capacities to 10^9 kWh"),
         };
-        self.insert_receipt(
-            store,
-            &ReceiptRow {
-                location,
-                acknowledgement,
-                is_decided: false,
-            },
-        )?;
+        store.get_state_mut().insert_receipt(ReceiptRow {
+            body: BodyLocation::Bundle(receipt.body),
+            acknowledgement,
+            decision: None,
+        });
         self.match_receipt(store, receipt)
     }
 
@@ -206,46 +162,5 @@ impl Book {
             period,
             weight_revision: header.weight_revision,
         }))
-    }
-
-    /// Stores `row`, and updates the rows that refer to a site's newest receipts.
-    pub(super) fn insert_receipt(
-        &mut self,
-        store: &mut impl Store,
-        row: &ReceiptRow,
-    ) -> io::Result<()> {
-        let Acknowledgement {
-            site,
-            sequence,
-            period,
-            ..
-        } = row.acknowledgement;
-        RECEIPTS.put(store, [sequence, site.0], row)?;
-        if PERIOD_RECEIPTS
-            .get(store, [period, site.0])?
-            .is_none_or(|(_, newest)| newest < sequence)
-        {
-            PERIOD_RECEIPTS.put(store, [period, site.0], &(site, sequence))?;
-        }
-        let previous = CHAINS.get(store, [site.0, 0])?;
-        self.chain_count += usize::from(previous.is_none());
-        let mut chain = previous.unwrap_or(Chain {
-            last_sequence: 0,
-            missing_sequence: Some(0),
-        });
-        if sequence
-            > chain
-                .last_sequence
-                .saturating_add(u32::from(previous.is_some()))
-        {
-            chain.missing_sequence = Some(sequence - 1);
-        }
-        chain.last_sequence = chain.last_sequence.max(sequence);
-        while let Some(missing) = chain.missing_sequence
-            && RECEIPTS.get(store, [missing, site.0])?.is_some()
-        {
-            chain.missing_sequence = missing.checked_sub(1);
-        }
-        CHAINS.put(store, [site.0, 0], &chain)
     }
 }

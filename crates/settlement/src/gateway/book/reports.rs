@@ -4,10 +4,8 @@
 //! neighbor's receipt stays undecided until the site has returned its own receipts of that interval.
 
 use super::Book;
-use crate::gateway::store::Store;
-use crate::gateway::tables::{
-    CHAINS, DEFERRED_RECEIPTS, FIRST_NEW_INTERVAL, UNRETURNED_SEQUENCES, read_decided_receipt,
-};
+use crate::gateway::store::{Chain, Store};
+use crate::gateway::tables::{DEFERRED_RECEIPTS, FIRST_NEW_INTERVAL, UNRETURNED_SEQUENCES};
 use crate::{Acknowledgement, Interval, Sequence};
 use nexbridge_types::NodeId;
 use std::collections::BTreeSet;
@@ -60,12 +58,13 @@ impl Book {
         site: NodeId,
         last_sequence: Option<Sequence>,
     ) -> io::Result<()> {
-        let missing = CHAINS
-            .get(store, [site.0, 0])?
-            .and_then(|chain| chain.missing_sequence);
+        let state = store.get_state();
+        let missing = state
+            .find_chain(site)
+            .and_then(Chain::find_missing_sequence);
         let mut unreturned = last_sequence;
         while let Some(sequence) = unreturned
-            && read_decided_receipt(store, site, sequence)?.is_some()
+            && state.is_decided(site, sequence)
         {
             unreturned = sequence.checked_sub(1).min(missing);
         }
@@ -74,8 +73,7 @@ impl Book {
         let deferred = DEFERRED_RECEIPTS.scan(store, keys.clone(), usize::MAX)?;
         DEFERRED_RECEIPTS.delete_range(store, keys)?;
         for (_, entry) in deferred {
-            let decision = self.decide_receipt(store, &entry, false)?;
-            self.decisions.extend(decision);
+            self.decide_late_receipt(store, &entry)?;
         }
         Ok(())
     }
@@ -93,7 +91,7 @@ impl Book {
                 .is_some_and(|first| first < acknowledgement.next_interval)
                 && (UNRETURNED_SEQUENCES.get(store, [site.0, 0])?)
                     .is_some_and(|unreturned| unreturned < Some(sequence)));
-        Ok(is_own && read_decided_receipt(store, site, sequence)?.is_none())
+        Ok(is_own && !store.get_state().is_decided(site, sequence))
     }
 
     /// Whether `site` may hold an acknowledgement for `interval` that the log lacks.
@@ -109,8 +107,9 @@ impl Book {
         Ok(match UNRETURNED_SEQUENCES.get(store, [site.0, 0])? {
             None => true,
             Some(None) => false,
-            Some(Some(sequence)) => read_decided_receipt(store, site, sequence.saturating_add(1))?
-                .is_none_or(|returned| returned.acknowledgement.next_interval > interval + 1),
+            Some(Some(sequence)) => (store.get_state().find_chain(site))
+                .and_then(|chain| chain.find_successor_interval(sequence))
+                .is_none_or(|next_interval| next_interval > interval + 1),
         })
     }
 

@@ -1,13 +1,16 @@
 //! Rebuilds the rows from what the sites hold, after the loss of a majority of the gateways' disks.
 
-use super::{Book, Decision};
-use crate::gateway::command::Location;
-use crate::gateway::store::Store;
-use crate::gateway::tables::{
-    HEADERS, RESTORED_MATCHES, ReceiptRow, UNRETURNED_SEQUENCES, read_decided_receipt,
-};
-use crate::{Acknowledgement, Header, Receipt};
+use super::Book;
+use crate::gateway::claim::Claim;
+use crate::gateway::store::{BodyLocation, ReceiptRow, Store};
+use crate::gateway::tables::{HEADERS, RESTORED_MATCHES, UNRETURNED_SEQUENCES};
+use crate::{Acknowledgement, Header, Interval, LinkCommitment};
+use nexbridge_types::NodeId;
 use std::io;
+
+fn may_decide(store: &impl Store, site: NodeId, interval: Interval) -> bool {
+    (store.get_state().find_chain(site)).is_none_or(|chain| chain.may_decide(interval))
+}
 
 impl Book {
     pub(super) fn begin_restoration(&mut self, generation: u32) {
@@ -16,9 +19,9 @@ impl Book {
     }
 
     /// Older receipts keep arriving after the restoration has ended, and so do those of absent sites.
-    pub(super) fn lacks_receipt(&self, store: &impl Store, receipt: &Receipt) -> io::Result<bool> {
-        Ok(self.progress.generation > 0
-            && read_decided_receipt(store, receipt.site, receipt.sequence)?.is_none())
+    pub(super) fn lacks_receipt(&self, store: &impl Store, receipt: &Claim) -> bool {
+        self.progress.generation > 0
+            && !store.get_state().is_decided(receipt.site, receipt.sequence)
     }
 
     pub(super) fn lacks_header(&self, store: &impl Store, header: &Header) -> io::Result<bool> {
@@ -51,38 +54,52 @@ impl Book {
     pub(super) fn restore_receipt(
         &mut self,
         store: &mut impl Store,
-        location: Location,
-        receipt: &Receipt,
-        acknowledgement: &Acknowledgement,
+        receipt: &Claim,
+        acknowledgement: Acknowledgement,
     ) -> io::Result<()> {
-        self.insert_receipt(
-            store,
-            &ReceiptRow {
-                location,
-                acknowledgement: *acknowledgement,
-                is_decided: true,
-            },
-        )?;
-        if let Some(interval) = receipt.get_last_interval() {
-            let matched = receipt
-                .links
-                .iter()
-                .enumerate()
-                .filter(|(index, _)| acknowledgement.is_matched(*index));
-            RESTORED_MATCHES.put(
-                store,
-                [interval, receipt.site.0],
-                &matched.map(|(_, link)| *link).collect(),
-            )?;
+        let row = ReceiptRow {
+            body: BodyLocation::Bundle(receipt.body),
+            acknowledgement,
+            decision: None,
+        };
+        self.insert_decision(store, row)?;
+        for (index, link) in receipt.links.iter().enumerate() {
+            if let Some(interval) = receipt.get_last_interval()
+                && acknowledgement.is_matched(index)
+                && may_decide(store, link.peer, interval)
+            {
+                let key = [link.peer.0, interval];
+                let mut links = RESTORED_MATCHES.get(store, key)?.unwrap_or_default();
+                links.push(LinkCommitment {
+                    peer: receipt.site,
+                    commitment: link.commitment,
+                });
+                RESTORED_MATCHES.put(store, key, &links)?;
+            }
         }
         self.progress.restored_interval = self
             .progress
             .restored_interval
             .max(Some(acknowledgement.next_interval));
-        self.decisions
-            .push(Decision::Acknowledgement(*acknowledgement));
+
         if UNRETURNED_SEQUENCES.get(store, [receipt.site.0, 0])? == Some(Some(receipt.sequence)) {
             self.apply_report(store, receipt.site, receipt.sequence.checked_sub(1))?;
+        }
+        Ok(())
+    }
+
+    /// Drops the matches of the intervals that the site of `acknowledgement` has settled.
+    pub(super) fn prune_restored_matches(
+        &self,
+        store: &mut impl Store,
+        acknowledgement: &Acknowledgement,
+    ) -> io::Result<()> {
+        let site = acknowledgement.site;
+        if self.progress.generation > 0
+            && let Some(interval) = acknowledgement.next_interval.checked_sub(1)
+            && !may_decide(store, site, interval)
+        {
+            RESTORED_MATCHES.delete_range(store, [site.0, 0]..=[site.0, interval])?;
         }
         Ok(())
     }

@@ -1,37 +1,37 @@
 //! Applies the committed commands, and signs and publishes their decisions.
 
 use super::Pool;
-use crate::gateway::book::Decision;
+use crate::gateway::book::{Book, Decision};
 use crate::gateway::certificates::{
     Certifier, Subject, Unsigned, build_signature, store_batches, store_signature,
 };
 use crate::gateway::command::{Command, Item};
-use crate::gateway::store::Store;
-use crate::gateway::tables::StoredSignature;
+use crate::gateway::store::Disk;
+use crate::gateway::tables::{APPLIED_POSITION, StoredSignature};
 use crate::transport::message::Message;
 use crate::{ClearingTimes, Schedule};
-use nexbridge_log::State;
-use nexbridge_types::{FleetTime, Instant};
+use nexbridge_log::{Position, State};
+use nexbridge_types::{FleetTime, Instant, NodeId};
 use std::io;
 use std::time::Duration;
 
-/// About 0.1 s of work, so that heartbeats continue while a gateway catches up.
-const MAX_STEP_ITEM_COUNT: usize = 1_000;
+/// About 40 ms of work, so that heartbeats continue while a gateway catches up.
+const MAX_STEP_ITEM_COUNT: usize = 3_000;
 /// A gateway that replays entries further behind than this signs them only on request.
 const MAX_SIGNING_LAG: u64 = 1_000;
 /// The least time from a restart to a deadline. It lets the sites repeat the receipts that the restart has lost.
 const MIN_REPETITION_TIME: Duration = Duration::from_secs(5);
 
-impl<S: Store> Pool<S> {
+impl<D: Disk> Pool<D> {
     pub(super) fn can_apply_entry(&self) -> bool {
         let next_index = self.book.progress.applied.index + 1;
-        next_index <= self.replica.get_commit_index()
+        next_index <= self.replica.get_commit_index().max(self.max_applied.index)
             && (self.replica.iterate_damaged_indexes()).all(|index| index != next_index)
             && self.book.has_weights(&self.manifest)
     }
 
-    pub(super) fn apply_committed_entries(&mut self, now: Instant) -> io::Result<()> {
-        let applied = self.book.progress.applied;
+    fn check_applied_entries(&self) -> io::Result<()> {
+        let applied = self.max_applied.max(self.book.progress.applied);
         // The error discards the writes, so nothing truncates a committed entry on the disk.
         if !self.replica.get_outline().contains(applied) {
             // A rebuild without this gateway has replaced its log, which is then of no more use than a corrupt one.
@@ -50,18 +50,69 @@ impl<S: Store> Pool<S> {
                 ),
             ));
         }
-        let mut item_count = 0;
-        while item_count < MAX_STEP_ITEM_COUNT && self.can_apply_entry() {
-            let outline = self.replica.get_outline();
-            let index = self.book.progress.applied.index + 1;
-            let position = outline.get_position(index);
-            let command = outline
-                .is_command(index)
-                .then(|| Command::read(&self.store, index))
-                .transpose();
-            let Some(command) = self.replica.repair_damage(command)? else {
+        Ok(())
+    }
+
+    /// Fails with a [`nexbridge_log::DamagedCommand`] if it is unreadable. Applying it needs none of its bundles.
+    fn read_next_entry(&self) -> io::Result<(Position, Option<Command>)> {
+        let (outline, index) = (
+            self.replica.get_outline(),
+            self.book.progress.applied.index + 1,
+        );
+        let command = outline
+            .is_command(index)
+            .then(|| Command::read(&self.store.disk, index));
+        Ok((outline.get_position(index), command.transpose()?))
+    }
+
+    /// Brings the state from the snapshot to where it has been before, so that the gateway can answer without a leader.
+    pub(super) fn replay_log(&mut self, now: Instant) -> io::Result<()> {
+        while self.book.progress.applied.index < self.max_applied.index
+            && self.check_applied_entries().is_ok()
+            && self.can_apply_entry()
+        {
+            let entry = self.read_next_entry();
+            let Some((position, command)) = self.replica.repair_damage(entry)? else {
                 break;
             };
+            (self.book).apply_entry(&mut self.store, &self.manifest, position, command)?;
+            self.book.decisions.clear();
+            // A migrated log can have any number of them.
+            while self.store.count_pending_checkpoints() > 1 && self.store.continue_checkpoints()? {
+                self.store.commit()?;
+            }
+        }
+        if let Some(header) = self.book.read_newest_header(&self.store)? {
+            self.header_times = [(header.interval, now)].into();
+            self.undated_headers = Some((
+                now,
+                self.book.progress.first_open_interval..=header.interval,
+            ));
+        }
+        Ok(())
+    }
+
+    /// Continues from another gateway's snapshot, which the replica has just stored.
+    pub(super) fn adopt_snapshot(&mut self, now: Instant) -> io::Result<()> {
+        self.check_applied_entries()?;
+        self.store.load_snapshot()?;
+        self.book = Book::open(&self.store)?;
+        let own_id = NodeId::from_gateway_index(self.own_index);
+        self.receipt_replicas.apply_manifest(&self.manifest, own_id);
+        self.replay_log(now)?;
+        self.apply_exclusions();
+        Ok(())
+    }
+
+    pub(super) fn apply_committed_entries(&mut self, now: Instant) -> io::Result<()> {
+        self.check_applied_entries()?;
+        let mut item_count = 0;
+        while item_count < MAX_STEP_ITEM_COUNT && self.can_apply_entry() {
+            let entry = self.read_next_entry();
+            let Some((position, command)) = self.replica.repair_damage(entry)? else {
+                break;
+            };
+            let index = position.index;
             item_count += 1;
             match &command {
                 Some(Command::Items(items)) => {
@@ -69,7 +120,7 @@ impl<S: Store> Pool<S> {
                     for item in items {
                         match item {
                             Item::Report(site, _) => _ = self.requests.changed_sites.insert(*site),
-                            Item::Receipt(receipt, _) => self.inbox.handle_logged(receipt),
+                            Item::Receipt(claim, _) => self.inbox.handle_logged(claim),
                             _ => {}
                         }
                     }
@@ -81,14 +132,12 @@ impl<S: Store> Pool<S> {
                 }
                 _ => {}
             }
-            self.book.apply_entry(
-                &mut self.store,
-                (&self.manifest, &self.workers),
-                position,
-                command,
-            )?;
+            self.book
+                .apply_entry(&mut self.store, &self.manifest, position, command)?;
             let decisions = std::mem::take(&mut self.book.decisions);
-            if self.replica.get_commit_index() - index < MAX_SIGNING_LAG {
+            if index > self.max_applied.index
+                && self.replica.get_commit_index() - index < MAX_SIGNING_LAG
+            {
                 (self.unsigned_decisions).extend(store_batches(
                     &mut self.store,
                     index,
@@ -98,6 +147,10 @@ impl<S: Store> Pool<S> {
             for decision in decisions {
                 self.handle_decision(now, decision);
             }
+        }
+        if self.book.progress.applied.index > self.max_applied.index {
+            self.max_applied = self.book.progress.applied;
+            APPLIED_POSITION.put(&mut self.store, [0; 2], &self.max_applied)?;
         }
         self.header_times = self
             .header_times
@@ -177,7 +230,7 @@ impl<S: Store> Pool<S> {
         store_signature(&mut self.store, subject, signature)
     }
 
-    fn is_log_running(&self, now: Instant) -> bool {
+    pub(super) fn is_log_running(&self, now: Instant) -> bool {
         matches!(self.replica.get_state(now), State::Running { .. })
     }
 
@@ -214,7 +267,7 @@ impl<S: Store> Pool<S> {
             return Ok(());
         };
         let mut certifier = Certifier::new(&self.store, &self.manifest.parameters);
-        let certified = certifier.certify(header)?;
+        let certified = certifier.certify_header(header)?;
         if certifier.incomplete_subjects.is_empty() {
             self.links
                 .send_to_sites(&Message::Header(certified.clone()));

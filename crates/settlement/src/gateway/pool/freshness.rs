@@ -5,8 +5,8 @@
 
 use super::Pool;
 use crate::gateway::links::PeerMessage;
-use crate::gateway::store::Store;
-use crate::gateway::tables::{HEADERS, IS_LOG_CONFIRMED, PROGRESS};
+use crate::gateway::store::{Disk, Store};
+use crate::gateway::tables::{HEADERS, IS_LOG_CONFIRMED};
 use crate::{Acknowledgement, Certified, GatewayKeys};
 use nexbridge_log::ReadIndex;
 use nexbridge_types::Instant;
@@ -35,11 +35,9 @@ pub(super) struct Freshness {
 }
 
 impl Freshness {
-    pub fn open(store: &mut impl Store) -> io::Result<Self> {
-        // A store of release 0.2.0 lacks only this row. One that was salvaged lacks all.
-        let has_rows = PROGRESS.get(store, [0; 2])?.is_some();
+    pub fn open(store: &mut impl Store, is_disk_current: bool) -> io::Result<Self> {
         let is_log_confirmed =
-            store.is_current() && IS_LOG_CONFIRMED.get(store, [0; 2])?.unwrap_or(has_rows);
+            is_disk_current && IS_LOG_CONFIRMED.get(store, [0; 2])? == Some(true);
         IS_LOG_CONFIRMED.put(store, [0; 2], &is_log_confirmed)?;
         Ok(Self {
             is_log_confirmed,
@@ -48,7 +46,7 @@ impl Freshness {
     }
 }
 
-impl<S: Store> Pool<S> {
+impl<D: Disk> Pool<D> {
     /// Whether a query sees everything that any gateway had confirmed before `time`, which must not be in
     /// the future. If not, the next step asks the other gateways.
     pub fn poll_read(&mut self, time: Instant) -> bool {

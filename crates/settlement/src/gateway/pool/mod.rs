@@ -1,6 +1,7 @@
 //! One gateway's part of settlement: its state, its inputs and its outputs.
 
 mod apply;
+mod dependencies;
 mod freshness;
 mod propose;
 mod receive;
@@ -10,29 +11,32 @@ mod replicate;
 pub use freshness::MAX_READ_INDEX_AGE;
 
 use super::attendance::Attendance;
-use super::book::Book;
+use super::book::{Book, predict_period_sum};
 use super::certificates::{Certifier, Unsigned};
+use super::claim::Submission;
 use super::delivery::Delivery;
 use super::entry_sites::EntrySites;
 use super::inbox::{Inbox, VERIFICATION_BATCH_LENGTH, verify_receipts};
 use super::leader::Leader;
 use super::links::{Links, PeerMessage};
-use super::parallel::Workers;
+use super::parallel::{Tasks, Workers};
 use super::price_replicas::PriceReplicas;
 use super::prices::{PriceError, PriceList, verify_price_list};
 use super::queries::Queries;
 use super::receipt_replicas::ReceiptReplicas;
 use super::requests::{Context, Requests};
 use super::revisions::Revisions;
-use super::store::{MemoryStore, Store};
-use super::tables::FLEET_ID;
+use super::store::{Database, Disk, FileName, MemoryStore, Unavailable};
+use super::tables::{APPLIED_POSITION, FLEET_ID};
+use super::transfers::Transfers;
 use crate::transport::LogReplicaKey;
 use crate::transport::message::Message;
 use crate::transport::routes::{UNREACHABLE, compute_standby_distance};
 use crate::{Acknowledgement, Certified, GatewayKeys, Header, Interval, Period, Schedule};
+use dependencies::DelayedMessage;
 use ed25519_dalek::SigningKey;
 use freshness::{Freshness, compute_min_read_time};
-use nexbridge_log::{Membership, Replica, State, is_quorum};
+use nexbridge_log::{Membership, Position, Replica, State, is_quorum};
 use nexbridge_types::{
     Channel, GatewaySet, Instant, Manifest, NodeId, SecretKey, Service, ServiceEvent,
     ServiceOutput, Signed,
@@ -49,6 +53,8 @@ const STANDBY_DELAY: Duration = Duration::from_secs(5);
 /// A submitted price list is proposed again and again for this long.
 const PRICE_LIST_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_PRICE_LIST_COUNT: usize = 16;
+/// Beyond this many batches of receipts that wait for their verification, a step waits too.
+const MAX_VERIFICATION_COUNT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PoolStatus {
@@ -77,21 +83,31 @@ pub struct PoolStatus {
     pub applied_index: u64,
     /// An entry that is unreadable at this gateway, and that no other has supplied yet.
     pub damaged_index: Option<u64>,
+    /// The files that this gateway lacks or cannot read, and the newest of them. It fetches them in the background.
+    pub missing_files: Option<(usize, FileName)>,
+    /// The index of the last entry that the snapshot covers, or 0.
+    pub snapshot_index: u64,
 }
 
 /// It blocks on its store and verifies every receipt, so a gateway process runs it on its own thread.
 ///
 /// After any input, and at [`Self::poll_timeout`], the caller calls [`Self::run_step`] and drains
 /// [`Self::take_output`]. After an error it discards the pool and the uncommitted writes.
-pub struct Pool<S> {
+pub struct Pool<D> {
     own_index: u8,
     signing_key: SigningKey,
-    workers: Arc<Workers>,
+    workers: Workers,
+    verifications: Tasks<Vec<Submission>>,
     manifest: Arc<Manifest>,
     revisions: Revisions,
-    store: S,
+    store: Database<D>,
     replica: Replica,
     book: Book,
+    /// A copy of `APPLIED_POSITION`.
+    max_applied: Position,
+    transfers: Transfers,
+    /// By the sender's index.
+    delayed_messages: BTreeMap<u8, VecDeque<DelayedMessage>>,
     /// A deadline can decide more receipts than one step signs.
     unsigned_decisions: VecDeque<Unsigned>,
     delivery: Delivery,
@@ -132,7 +148,7 @@ pub struct Pool<S> {
     outputs: VecDeque<ServiceOutput>,
 }
 
-impl<S: Store> Pool<S> {
+impl<D: Disk> Pool<D> {
     /// `id` must be a gateway, and `seed` must differ at every start.
     pub fn new(
         now: Instant,
@@ -140,57 +156,48 @@ impl<S: Store> Pool<S> {
         id: NodeId,
         secret: &SecretKey,
         seed: [u8; 32],
-        mut store: S,
+        disk: D,
     ) -> io::Result<Self> {
         let own_index = id.get_gateway_index().expect("a pool runs at a gateway");
-        let book = Book::open(&store)?;
-        let newest_header = book.read_newest_header(&store)?;
-        let newest_interval = newest_header.map(|header| header.interval);
-        let first_open_interval = book.progress.first_open_interval;
+        let is_disk_current = disk.is_current();
+        let mut store = Database::open(disk)?;
         let fleet_id = manifest.parameters.fleet_id;
-        // Release 0.2.0 has stored the fleet's id only in the headers.
-        let stored_id = FLEET_ID
-            .get(&store, [0; 2])?
-            .or(newest_header.map(|header| header.fleet_id));
-        if stored_id.is_some_and(|stored_id| stored_id != fleet_id) {
+        if (FLEET_ID.get(&store, [0; 2])?).is_some_and(|stored_id| stored_id != fleet_id) {
             return Err(io::Error::other(
                 "the log belongs to another fleet; start the gateway with its own data directory",
             ));
         }
         FLEET_ID.put(&mut store, [0; 2], &fleet_id)?;
-        let freshness = Freshness::open(&mut store)?;
+        let freshness = Freshness::open(&mut store, is_disk_current)?;
         let mut entry_sites = EntrySites::default();
         entry_sites.apply_manifest(&manifest, id);
         let mut receipt_replicas = ReceiptReplicas::default();
         receipt_replicas.apply_manifest(&manifest, id);
         let mut attendance = Attendance::default();
         attendance.apply_manifest(&manifest);
-        let mut links = Links::default();
-        links
-            .blocked_sites
-            .extend(book.exclusions.blocked_sites.keys());
         let mut pool = Self {
             own_index,
             signing_key: secret.derive_signing_key(),
-            workers: Arc::default(),
+            workers: Workers::default(),
+            verifications: Tasks::new(),
             replica: Replica::new(now, own_index, Membership::new(&manifest), seed, &mut store)?,
             delivery: Delivery::new(Schedule::new(&manifest.parameters)),
             revisions: Revisions::default(),
             manifest,
+            book: Book::open(&store)?,
+            max_applied: APPLIED_POSITION.get(&store, [0; 2])?.unwrap_or_default(),
             store,
-            book,
+            transfers: Transfers::default(),
+            delayed_messages: BTreeMap::new(),
             unsigned_decisions: VecDeque::new(),
             inbox: Inbox::default(),
             requests: Requests::default(),
-            links,
+            links: Links::default(),
             relays: Relays::default(),
             leader: None,
             forwarding: None,
-            header_times: newest_interval
-                .map(|interval| (interval, now))
-                .into_iter()
-                .collect(),
-            undated_headers: newest_interval.map(|interval| (now, first_open_interval..=interval)),
+            header_times: BTreeMap::new(),
+            undated_headers: None,
             newest_header: None,
             unknown_header: None,
             unknown_acknowledgements: BTreeMap::new(),
@@ -210,12 +217,14 @@ impl<S: Store> Pool<S> {
             outputs: VecDeque::new(),
         };
         pool.update_inlets();
+        pool.replay_log(now)?;
+        pool.apply_exclusions();
         Ok(pool)
     }
 
     /// Lets a step verify and sign on these threads, instead of the caller's.
     pub fn set_workers(&mut self, workers: Workers) {
-        self.workers = Arc::new(workers);
+        self.workers = workers;
     }
 
     /// Reports how long a step has recently taken, which extends the log's timeouts on a slow disk.
@@ -232,12 +241,12 @@ impl<S: Store> Pool<S> {
         &self.manifest
     }
 
-    pub fn get_store(&self) -> &S {
-        &self.store
+    pub fn get_store(&self) -> &D {
+        &self.store.disk
     }
 
-    pub fn get_store_mut(&mut self) -> &mut S {
-        &mut self.store
+    pub fn get_store_mut(&mut self) -> &mut D {
+        &mut self.store.disk
     }
 
     pub fn get_status(&self, now: Instant) -> PoolStatus {
@@ -269,6 +278,9 @@ impl<S: Store> Pool<S> {
             period: self.book.progress.cursor.map(|cursor| cursor.period),
             applied_index: self.book.progress.applied.index,
             damaged_index: self.replica.iterate_damaged_indexes().next(),
+            missing_files: (self.store.find_damaged_file(|_| true))
+                .map(|name| (self.store.count_damaged_files(), name)),
+            snapshot_index: self.store.get_snapshot_index(),
         }
     }
 
@@ -310,18 +322,18 @@ impl<S: Store> Pool<S> {
         Ok(())
     }
 
-    /// Returns `None` if a certificate in the result lacks signatures, or a command is damaged. The next
+    /// Returns `None` if a certificate in the result lacks signatures, or a receipt is unreadable. The next
     /// step requests them.
     pub fn run_query<T>(
         &mut self,
-        query: impl FnOnce(&mut Queries<S>) -> io::Result<T>,
+        query: impl FnOnce(&mut Queries<D>) -> io::Result<T>,
     ) -> io::Result<Option<T>> {
         let mut queries = Queries {
             certifier: Certifier::new(&self.store, &self.manifest.parameters),
             book: &self.book,
             replicated_price_sequence: self.entry_sites.find_stored_sequence(LogReplicaKey::Prices),
         };
-        let result = self.replica.repair_damage(query(&mut queries))?;
+        let result = Unavailable::catch(query(&mut queries))?;
         let is_certified = queries.certifier.incomplete_subjects.is_empty();
         self.links
             .requested_subjects
@@ -329,9 +341,51 @@ impl<S: Store> Pool<S> {
         Ok(result.filter(|_| is_certified))
     }
 
-    /// See [`Replica::verify_entry`].
+    /// Reads the entry at `index` and its bundles, and fetches them if they are damaged. Returns the length read.
     pub fn verify_log_entry(&mut self, index: u64) -> io::Result<usize> {
-        self.replica.verify_entry(index, &self.store)
+        if index <= self.store.get_snapshot_index() {
+            return Ok(0);
+        }
+        let length = self.replica.verify_entry(index, &self.store.disk)?;
+        Ok(length + self.store.verify_bundles(index))
+    }
+
+    /// Returns the files of the snapshot: its segments from the oldest to the newest, and then its state.
+    pub fn list_files(&self) -> Vec<FileName> {
+        self.store.list_files()
+    }
+
+    /// Reads a chunk of `name`, and fetches the file if that is damaged or missing. Returns the length read, or `None`
+    /// after a failure and at the end of the file.
+    pub fn verify_chunk(&self, name: FileName, chunk_index: u64) -> Option<usize> {
+        let pages = (chunk_index < name.count_chunks())
+            .then(|| self.store.verify_chunk(name, chunk_index))?;
+        pages.map(|pages| pages.len())
+    }
+
+    /// Starts the verification of the new receipts, and queues those that have passed theirs.
+    fn verify_new_receipts(&mut self, now: Instant) -> io::Result<()> {
+        let receipts = self.inbox.take_unverified_receipts();
+        let chunk_length =
+            (self.workers.compute_chunk_length(receipts.len())).min(VERIFICATION_BATCH_LENGTH);
+        let mut receipts = receipts.into_iter();
+        while receipts.len() > 0 {
+            let mut chunk = Vec::new();
+            for receipt in receipts.by_ref().take(chunk_length) {
+                let previous_sum = predict_period_sum(&self.store, &receipt.value)?;
+                chunk.push((receipt, previous_sum));
+            }
+            let manifest = self.manifest.clone();
+            (self.verifications)
+                .spawn_task(&self.workers, move || verify_receipts(&manifest, &chunk));
+        }
+        let results = self.verifications.take_results(MAX_VERIFICATION_COUNT);
+        for submission in results.into_iter().flatten() {
+            let claim = submission.item.get_claim().expect("it is a receipt");
+            self.relays.load.record_progress(claim.site);
+            (self.inbox).push_verified_receipt(now, &self.manifest, submission);
+        }
+        Ok(())
     }
 
     /// Does a bounded amount of work, commits the store, and releases the outputs that depend on it.
@@ -341,23 +395,12 @@ impl<S: Store> Pool<S> {
         if is_repeat_due {
             self.repeat_deadline = now + Duration::from_secs(1);
         }
-        let receipts = self.inbox.take_unverified_receipts();
-        let (workers, manifest) = (self.workers.clone(), self.manifest.clone());
-        let (verdicts, outcome) = workers.map_chunks_during(
-            &receipts,
-            VERIFICATION_BATCH_LENGTH,
-            |receipts| verify_receipts(&manifest, receipts),
-            || self.apply_committed_entries(now),
-        );
-        outcome?;
+        let has_transfer_work = self.continue_transfers(now)?;
+        self.apply_committed_entries(now)?;
         self.apply_exclusions();
         self.sign_new_decisions()?;
-        for (receipt, verified) in receipts.into_iter().zip(verdicts) {
-            if let Some(verified) = verified {
-                self.relays.load.record_progress(receipt.value.site);
-                (self.inbox).push_verified_receipt(now, &manifest, receipt, verified);
-            }
-        }
+        self.verify_new_receipts(now)?;
+        let has_checkpoint_work = self.store.continue_checkpoints()?;
         self.check_unknown_header()?;
         self.check_unknown_acknowledgements()?;
         self.advance_read_index(now);
@@ -385,7 +428,11 @@ impl<S: Store> Pool<S> {
         self.links.flush_batches();
         self.store.commit()?;
         self.outputs.extend(self.links.outputs.drain(..));
-        self.step_deadline = self.compute_step_deadline(now);
+        self.step_deadline = if has_transfer_work || has_checkpoint_work {
+            now
+        } else {
+            self.compute_step_deadline(now)
+        };
         Ok(())
     }
 
@@ -398,7 +445,10 @@ impl<S: Store> Pool<S> {
     }
 
     fn compute_step_deadline(&self, now: Instant) -> Instant {
-        if self.can_apply_entry() || !self.unsigned_decisions.is_empty() {
+        if self.can_apply_entry()
+            || !self.unsigned_decisions.is_empty()
+            || !self.verifications.is_empty()
+        {
             return now;
         }
         let cursor = self.book.progress.cursor.filter(|_| self.leader.is_some());
@@ -425,7 +475,7 @@ impl<S: Store> Pool<S> {
         commit_index > 0 && self.book.progress.applied.index >= commit_index
     }
 
-    fn split_requests(&mut self, now: Instant) -> (&mut Requests, Context<'_, S>) {
+    fn split_requests(&mut self, now: Instant) -> (&mut Requests, Context<'_, Database<D>>) {
         let is_current = self.is_recently_current(now) && self.is_caught_up();
         let context = Context {
             now,
@@ -434,7 +484,7 @@ impl<S: Store> Pool<S> {
             manifest: &self.manifest,
             newest_header: self.newest_header.as_ref(),
             is_current,
-            replica: &mut self.replica,
+
             inbox: &mut self.inbox,
             links: &mut self.links,
         };

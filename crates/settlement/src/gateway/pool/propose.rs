@@ -2,9 +2,10 @@
 
 use super::{PRICE_LIST_TIMEOUT, Pool};
 use crate::gateway::command::Item;
+use crate::gateway::inbox::Batch;
 use crate::gateway::leader::{Leader, View};
 use crate::gateway::links::PeerMessage;
-use crate::gateway::store::Store;
+use crate::gateway::store::Disk;
 use nexbridge_types::Instant;
 use std::io;
 
@@ -14,7 +15,7 @@ const MAX_FORWARDED_LENGTH: usize = 2 << 20;
 /// log's pipeline.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 64;
 
-impl<S: Store> Pool<S> {
+impl<D: Disk> Pool<D> {
     pub(super) fn pass_to_leader(&mut self, now: Instant, is_repeat_due: bool) -> io::Result<()> {
         let term = self.replica.get_leader_term();
         if term != self.leader.as_ref().map(|leader| leader.term) {
@@ -36,8 +37,17 @@ impl<S: Store> Pool<S> {
         };
         while *forwarded_length < MAX_FORWARDED_LENGTH
             && self.leader.as_ref().is_none_or(|leader| leader.has_room())
-            && let Some((items, length)) = self.inbox.take_batch()
+            && let Some(Batch {
+                items,
+                length,
+                bundle,
+            }) = self.inbox.take_batch()
         {
+            if let Some((id, content)) = bundle {
+                self.store.write_bundle(id, &content)?;
+                self.transfers.push_bundle(&mut self.links, content);
+            }
+
             if let Some(leader) = &mut self.leader {
                 items.into_iter().for_each(|item| leader.push_item(item));
             } else {

@@ -4,15 +4,16 @@ use super::Pool;
 use crate::gateway::inbox::is_genuine_header;
 use crate::gateway::links::{PEER_TAG, PeerMessage};
 use crate::gateway::requests::find_reply;
-use crate::gateway::store::Store;
+use crate::gateway::store::{Disk, Unavailable};
 use crate::gateway::tables::HEADERS;
+use crate::gateway::transfers::answer_request;
 use crate::transport::LogReplicaKey;
 use crate::transport::message::{Message, Reply, Request, TRANSPORT_TAG, decode_tagged};
 use crate::{Acknowledgement, Certified, Header, decode};
 use nexbridge_types::{Instant, NodeId, ServiceEvent};
 use std::io;
 
-impl<S: Store> Pool<S> {
+impl<D: Disk> Pool<D> {
     /// Takes the events of the sites from the node, and those of the other gateways from [`crate::gateway::PeerLinks`].
     pub fn process_event(&mut self, now: Instant, event: &ServiceEvent) -> io::Result<()> {
         match *event {
@@ -33,7 +34,7 @@ impl<S: Store> Pool<S> {
             ServiceEvent::Message { peer, ref payload } => {
                 if let Some(index) = peer.get_gateway_index() {
                     if let Some(message) = decode_tagged(PEER_TAG, payload) {
-                        self.handle_gateway_message(now, index, message, payload.len())?;
+                        self.receive_gateway_message(now, index, message, payload.len())?;
                     }
                 } else if let Some(message) = decode_tagged(TRANSPORT_TAG, payload)
                     && (!self.links.inlet_ids.contains(&peer) || self.admit_inlet_message(&message))
@@ -62,6 +63,8 @@ impl<S: Store> Pool<S> {
     /// Reliable messages to or from the gateway `index` may be lost.
     fn restart_session(&mut self, now: Instant, index: u8) {
         self.replica.handle_new_session(now, index);
+        self.transfers.restart_session(now, index);
+        self.delayed_messages.remove(&index);
         self.forwarding
             .take_if(|(leader_index, _)| *leader_index == index);
     }
@@ -161,7 +164,7 @@ impl<S: Store> Pool<S> {
         Ok(is_unknown)
     }
 
-    fn handle_gateway_message(
+    pub(super) fn handle_gateway_message(
         &mut self,
         now: Instant,
         index: u8,
@@ -171,7 +174,10 @@ impl<S: Store> Pool<S> {
         match message {
             PeerMessage::Log(message) => {
                 self.replica
-                    .handle_message(now, index, message, &mut self.store)?
+                    .handle_message(now, index, message, &mut self.store)?;
+                if self.store.is_state_stale {
+                    self.adopt_snapshot(now)?;
+                }
             }
             PeerMessage::Items(items) => {
                 self.inbox.push_forwarded(&self.manifest, items);
@@ -183,6 +189,18 @@ impl<S: Store> Pool<S> {
                 {
                     *forwarded_length = forwarded_length.saturating_sub(length);
                 }
+            }
+            PeerMessage::Bundle(content) => {
+                self.transfers.handle_bundle(&mut self.store, &content)?;
+                (self.links).send_to_gateway(index, &PeerMessage::BundleReceived(content.len()));
+            }
+            PeerMessage::BundleReceived(length) => self.transfers.return_push_credit(index, length),
+            PeerMessage::PartRequest(parts) => {
+                answer_request(&self.store, &mut self.links, index, &parts)
+            }
+            PeerMessage::PartReply(part, content) => {
+                let content = content.as_ref().map(|content| content.as_slice());
+                (self.transfers).handle_reply(now, &mut self.store, (index, part), content)?
             }
             PeerMessage::Prices(list) => {
                 if let Some(leader) = &mut self.leader {
@@ -203,7 +221,8 @@ impl<S: Store> Pool<S> {
                     .send_to_gateway(index, &PeerMessage::Signatures(signatures));
             }
             PeerMessage::SiteQuery(peer, id, query) => {
-                if let Some(reply) = find_reply(&mut self.split_requests(now).1, &query, true)?
+                let reply = find_reply(&mut self.split_requests(now).1, &query, true);
+                if let Some(reply) = Unavailable::catch(reply)?.flatten()
                     && reply != Reply::Missing
                 {
                     (self.links).send_to_gateway(index, &PeerMessage::SiteReply(peer, id, reply));

@@ -2,7 +2,7 @@
 
 use super::Pool;
 use crate::gateway::inbox::is_genuine_header;
-use crate::gateway::store::Store;
+use crate::gateway::store::Disk;
 use crate::transport::backlog::{BacklogNotice, NOTICE_LIFETIME};
 use crate::transport::message::{Message, Request};
 use crate::{ClearingTimes, Interval};
@@ -50,7 +50,7 @@ impl Load {
     }
 }
 
-impl<S: Store> Pool<S> {
+impl<D: Disk> Pool<D> {
     pub(super) fn update_inlets(&mut self) {
         let own_id = NodeId::from_gateway_index(self.own_index);
         let inlets = self.manifest.list_inlets(own_id);

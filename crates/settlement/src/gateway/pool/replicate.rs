@@ -8,8 +8,8 @@ use crate::gateway::command::Item;
 use crate::gateway::links::PeerMessage;
 use crate::gateway::receipt_replicas::is_replica_needed;
 use crate::gateway::requests::{restore_exclusion_list, restore_receipt};
-use crate::gateway::store::Store;
-use crate::gateway::tables::HEADERS;
+use crate::gateway::store::Disk;
+
 use crate::transport::message::Message;
 use crate::transport::routes::UNREACHABLE;
 use crate::transport::{LogReplica, LogReplicaKey};
@@ -19,7 +19,7 @@ use nexbridge_types::signed::Signable;
 use nexbridge_types::{Instant, NodeId, Signed};
 use std::io;
 
-impl<S: Store> Pool<S> {
+impl<D: Disk> Pool<D> {
     pub(super) fn replicate_prices(&mut self) -> io::Result<()> {
         if self.can_apply_entry() {
             return Ok(());
@@ -40,9 +40,7 @@ impl<S: Store> Pool<S> {
         };
         let (replicas, links) = (&mut self.receipt_replicas, &mut self.links);
         if is_repeat_due {
-            let open_header =
-                HEADERS.get(&self.store, [self.book.progress.first_open_interval, 0])?;
-            replicas.set_open_period(open_header.map_or(cursor.period, |header| header.period));
+            replicas.set_open_period(self.book.find_open_period(&self.store)?);
         }
         let mut certifier = Certifier::new(&self.store, &self.manifest.parameters);
         for (&peer, inventory) in &mut self.entry_sites.inventories {
@@ -56,9 +54,7 @@ impl<S: Store> Pool<S> {
                 replicas.renew_budget(peer, cursor.period);
                 replicas.request_replicas(links, (peer, inventory), is_needed)?;
             }
-            let outcome =
-                replicas.send_replicas(&mut certifier, links, is_needed, (peer, inventory));
-            self.replica.repair_damage(outcome)?;
+            replicas.send_replicas(&mut certifier, links, is_needed, (peer, inventory))?;
             let subjects = certifier.incomplete_subjects.drain(..);
             // The other gateways' signatures are normally on their way.
             (links.requested_subjects).extend(subjects.filter(|_| is_repeat_due));
