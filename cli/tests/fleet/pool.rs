@@ -104,7 +104,7 @@ fn receipts_survive_an_old_an_empty_and_a_corrupt_gateway_disk() {
         remove_directory(path);
         fs::rename(&backup_path, path).unwrap();
     };
-    change_disks(&fleet, &["g0"], create_backup);
+    fleet.run("gateway backup --data fleet/data/g0 backup");
     extend_history(&fleet, 0, &mut history);
 
     // All restart at once, and one of them from its backup.
@@ -142,6 +142,25 @@ fn receipts_survive_an_old_an_empty_and_a_corrupt_gateway_disk() {
     wait_for_state(&fleet, &[1], SettlementState::Recovering);
     fleet.run("fleet waive g2");
     extend_history(&fleet, 1, &mut history);
+}
+
+#[test]
+fn backup_of_the_only_gateway_while_it_runs_has_its_certified_receipts() {
+    let fleet = TestFleet::create(
+        SITE_COUNT,
+        "--gateways 1 --settlement-interval 6 --period-intervals 1",
+    );
+    fleet.run("fleet up");
+    let mut history = Vec::new();
+    (0..4).for_each(|_| extend_history(&fleet, 0, &mut history));
+    fleet.run("gateway backup --data fleet/data/g0 backup");
+    fleet.run("fleet down");
+    // The sites would show anything that the gateway has saved since the backup.
+    remove_directory(&fleet.get_path("fleet/data"));
+    fs::create_dir(fleet.get_path("fleet/data")).unwrap();
+    fs::rename(fleet.get_path("backup"), fleet.get_path("fleet/data/g0")).unwrap();
+    fleet.run("fleet up");
+    extend_history(&fleet, 0, &mut history);
 }
 
 #[test]

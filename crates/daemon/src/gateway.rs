@@ -8,7 +8,8 @@ use nexbridge_client::{ClientOptions, GatewayClient, OperatorClient};
 use nexbridge_fleet::files::read_fleet_parameters;
 use nexbridge_fleet::{FleetDirectory, read_manifest, read_secret_key};
 use nexbridge_gateway::server::{
-    GatewayOptions, HttpOptions, TlsFiles, URL_FILE_NAME, read_access_token, run_gateway,
+    GatewayOptions, HttpOptions, TlsFiles, URL_FILE_NAME, back_up_gateway, read_access_token,
+    run_gateway,
 };
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::{FleetParameters, NodeId};
@@ -19,7 +20,30 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, arg_required_else_help = true)]
 pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    serve: Option<ServeArguments>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Copy the data directory to a new one. The gateway may be running
+    Backup {
+        /// The gateway's data directory
+        #[arg(long, value_name = "DIRECTORY")]
+        data: PathBuf,
+        /// Omit the ended periods' files, which never change
+        #[arg(long)]
+        without_archive: bool,
+        backup_directory: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct ServeArguments {
     /// The gateway's secret key
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
@@ -67,6 +91,28 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let Some(Command::Backup {
+        data,
+        without_archive,
+        backup_directory,
+    }) = arguments.command
+    else {
+        return serve_gateway(
+            arguments
+                .serve
+                .expect("clap requires the arguments without a subcommand"),
+        );
+    };
+    let length = back_up_gateway(&data, &backup_directory, !without_archive)?;
+    println!(
+        "wrote {:.1} MB to {}; keep a copy of the key file too",
+        length as f64 / 1e6,
+        backup_directory.display()
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn serve_gateway(arguments: ServeArguments) -> Result<ExitCode> {
     let tls_paths = arguments.tls_certificate.zip(arguments.tls_key);
     let build_meter = |address: &str| -> Result<_> {
         Ok(DeviceAddress {

@@ -1,6 +1,7 @@
 //! The gateway process: the mesh node on the calling thread, and HTTP, storage and settlement on others.
 
 mod access;
+mod backup;
 mod blocking;
 mod commands;
 mod dashboard;
@@ -20,6 +21,7 @@ mod tls;
 mod writer;
 
 pub use access::read_access_token;
+pub use backup::back_up_gateway;
 pub use listener::HttpOptions;
 pub use storage::URL_FILE_NAME;
 pub use tls::TlsFiles;
