@@ -28,22 +28,43 @@ fn hash_parent(left: &NodeHash, right: &NodeHash) -> NodeHash {
     blake3::hash(&bytes).into()
 }
 
-/// Returns the siblings of `leaves[index]`, from the leaf upward. The last node of an odd level moves up unchanged.
-pub fn build_path(leaves: &[NodeHash], mut index: usize) -> Vec<Sibling> {
-    let (mut level, mut path) = (leaves.to_vec(), Vec::new());
-    while level.len() > 1 {
-        if index % 2 == 1 {
-            path.push(Sibling::Left(level[index - 1]));
-        } else {
-            path.extend(level.get(index + 1).copied().map(Sibling::Right));
-        }
-        level = Vec::from_iter(level.chunks(2).map(|children| match children {
-            [left, right] => hash_parent(left, right),
-            _ => children[0],
-        }));
-        index /= 2;
+/// The levels from the leaves to the root. The last node of an odd level moves up unchanged.
+pub struct Tree(Vec<Vec<NodeHash>>);
+
+impl Tree {
+    pub fn new(leaves: Vec<NodeHash>) -> Self {
+        let build_parents = |level: &Vec<NodeHash>| {
+            let parents = level.chunks(2).map(|children| match children {
+                [left, right] => hash_parent(left, right),
+                _ => children[0],
+            });
+            (level.len() > 1).then(|| parents.collect())
+        };
+        Self(std::iter::successors(Some(leaves), build_parents).collect())
     }
-    path
+
+    pub fn get_leaves(&self) -> &[NodeHash] {
+        &self.0[0]
+    }
+
+    /// Returns the siblings of the leaf at `index`, from the leaf upward.
+    pub fn build_path(&self, mut index: usize) -> Vec<Sibling> {
+        let mut path = Vec::with_capacity(self.0.len());
+        for level in &self.0 {
+            if index % 2 == 1 {
+                path.push(Sibling::Left(level[index - 1]));
+            } else {
+                path.extend(level.get(index + 1).copied().map(Sibling::Right));
+            }
+            index /= 2;
+        }
+        path
+    }
+}
+
+/// See [`Tree::build_path`].
+pub fn build_path(leaves: &[NodeHash], index: usize) -> Vec<Sibling> {
+    Tree::new(leaves.to_vec()).build_path(index)
 }
 
 /// Returns the bytes that a gateway signs for the tree in which `leaf` has `path`.

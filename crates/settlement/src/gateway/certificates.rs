@@ -12,17 +12,20 @@ use super::tables::{
     ACKNOWLEDGEMENT_SIGNATURES, BATCH_SIGNATURES, BATCHES, Batch, HEADER_SIGNATURES, HEADERS, Key,
     LocalTable, StoredSignature,
 };
-use crate::merkle::{build_path, compute_signed_root, hash_leaf};
+use crate::merkle::{Tree, build_path, compute_signed_root, hash_leaf};
 use crate::{Acknowledgement, Certified, Header, Interval, Sequence};
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{FleetParameters, GatewaySet, NodeId};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::io;
 
 /// Each doubling adds 33 bytes to every certificate.
 const MAX_BATCH_LENGTH: usize = 64;
+/// Several seconds of the largest fleet.
+const MAX_CACHED_BATCH_COUNT: usize = 1_024;
 
 /// Names what a signature covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -133,27 +136,41 @@ pub(super) fn build_signature(signer: u8, key: &SigningKey, bytes: &[u8]) -> Sto
     }
 }
 
-/// A signature may arrive before this gateway has applied its subject.
+fn collect_signers(signatures: &[StoredSignature]) -> GatewaySet {
+    GatewaySet(
+        signatures
+            .iter()
+            .fold(0, |bits, entry| bits | 1 << entry.signer),
+    )
+}
+
+/// A signature may arrive before this gateway has applied its subject. Returns the subject's signers so far.
 pub(super) fn store_signature(
     store: &mut impl Store,
     subject: Subject,
     signature: StoredSignature,
-) -> io::Result<()> {
+) -> io::Result<GatewaySet> {
     let (table, key) = subject.locate_signatures();
     let mut signatures = table.get(store, key)?.unwrap_or_default();
-    if signatures.contains(&signature) {
-        return Ok(());
+    if !signatures.contains(&signature) {
+        signatures.retain(|other| other.signer != signature.signer);
+        signatures.push(signature);
+        table.put(store, key, &signatures)?;
     }
-    signatures.retain(|other| other.signer != signature.signer);
-    signatures.push(signature);
-    table.put(store, key, &signatures)
+    Ok(collect_signers(&signatures))
 }
+
+/// The recently used batches that have a majority under the current keys, by their keys. Without it, each
+/// acknowledgement would hash its whole tree.
+#[derive(Default)]
+pub(super) struct BatchCache(FxHashMap<Key, (Tree, Vec<(u8, Signature)>)>);
 
 /// Builds certificates from the stored signatures, and lists the subjects that lack a majority.
 pub(super) struct Certifier<'a, S> {
     pub store: &'a S,
     pub parameters: &'a FleetParameters,
     pub incomplete_subjects: Vec<Subject>,
+    pub batches: BatchCache,
 }
 
 impl<'a, S: Store> Certifier<'a, S> {
@@ -162,6 +179,7 @@ impl<'a, S: Store> Certifier<'a, S> {
             store,
             parameters,
             incomplete_subjects: Vec::new(),
+            batches: BatchCache::default(),
         }
     }
 
@@ -208,29 +226,43 @@ impl<'a, S: Store> Certifier<'a, S> {
     }
 
     fn certify_in_batch<T: Signable>(
-        &self,
+        &mut self,
         value: T,
         key: Key,
     ) -> io::Result<Option<Certified<T>>> {
-        let stored = BATCH_SIGNATURES.get(self.store, key)?.unwrap_or_default();
-        let signers = stored
-            .iter()
-            .fold(0, |bits, entry| bits | 1 << entry.signer);
-        if !GatewaySet(signers).is_majority_of(self.parameters.gateways) {
-            return Ok(None);
+        if !self.batches.0.contains_key(&key) {
+            self.load_batch(key)?;
         }
-        let leaves = BATCHES.get(self.store, key)?.unwrap_or_default().leaves;
-        let leaf = hash_leaf(&value.to_signed_bytes());
-        let Some(index) = leaves.iter().position(|other| *other == leaf) else {
+        let Some((tree, signatures)) = self.batches.0.get(&key) else {
             return Ok(None);
         };
-        let path = build_path(&leaves, index);
-        let signatures = self.select_majority(&stored, &compute_signed_root(leaf, &path));
-        Ok(signatures.map(|signatures| Certified {
+        let leaf = hash_leaf(&value.to_signed_bytes());
+        let index = tree.get_leaves().iter().position(|other| *other == leaf);
+        Ok(index.map(|index| Certified {
             value,
-            path,
-            signatures,
+            path: tree.build_path(index),
+            signatures: signatures.clone(),
         }))
+    }
+
+    /// Does nothing unless the batch has a majority.
+    fn load_batch(&mut self, key: Key) -> io::Result<()> {
+        let stored = BATCH_SIGNATURES.get(self.store, key)?.unwrap_or_default();
+        if !collect_signers(&stored).is_majority_of(self.parameters.gateways) {
+            return Ok(());
+        }
+        let Some(batch) = BATCHES.get(self.store, key)? else {
+            return Ok(());
+        };
+        let tree = Tree::new(batch.leaves);
+        let root = compute_signed_root(tree.get_leaves()[0], &tree.build_path(0));
+        if let Some(signatures) = self.select_majority(&stored, &root) {
+            if self.batches.0.len() == MAX_CACHED_BATCH_COUNT {
+                self.batches.0.clear();
+            }
+            self.batches.0.insert(key, (tree, signatures));
+        }
+        Ok(())
     }
 
     /// Returns a smallest majority of the signatures that cover `bytes` under the current keys.

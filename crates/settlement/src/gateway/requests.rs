@@ -1,7 +1,7 @@
 //! Answers the sites' requests, and holds those whose answer has to wait for the log.
 
 use super::book::{Book, verify_exclusion_replica};
-use super::certificates::Certifier;
+use super::certificates::{BatchCache, Certifier};
 use super::inbox::Inbox;
 use super::links::{Links, PeerMessage};
 use super::receipt_replicas::is_replica_needed;
@@ -26,6 +26,7 @@ pub(super) struct Context<'a, S> {
     pub newest_header: Option<&'a Certified<Header>>,
     pub is_current: bool,
 
+    pub batches: &'a mut BatchCache,
     pub inbox: &'a mut Inbox,
     pub links: &'a mut Links,
 }
@@ -283,8 +284,10 @@ pub(super) fn find_reply(
         is_pending: matches!(*query, Query::Receipt { site, receipt_hash, .. } if context.inbox.is_pending(context.now, site, &receipt_hash)),
     };
     let mut certifier = Certifier::new(context.store, &context.manifest.parameters);
-    let reply = build_reply(&mut certifier, &situation, query)?
-        .filter(|_| certifier.incomplete_subjects.is_empty());
+    certifier.batches = std::mem::take(context.batches);
+    let reply = build_reply(&mut certifier, &situation, query);
+    *context.batches = certifier.batches;
+    let reply = reply?.filter(|_| certifier.incomplete_subjects.is_empty());
     if requests_signatures {
         context
             .links

@@ -48,6 +48,8 @@ impl Dependency {
 
 #[derive(Default)]
 struct Request {
+    /// The oldest request is sent first, because the oldest delayed message waits for it.
+    serial: u64,
     asked_peers: GatewaySet,
     /// Those of them that have answered without the part.
     lacking_peers: GatewaySet,
@@ -69,6 +71,7 @@ struct Download {
 #[derive(Default)]
 pub(super) struct Transfers {
     requests: BTreeMap<Part, Request>,
+    next_serial: u64,
     downloads: BTreeMap<FileName, Download>,
     /// By gateway index, the parts that it has yet to answer for, and the pushed bytes that it has yet to confirm.
     requested_counts: [usize; MAX_GATEWAY_COUNT as usize],
@@ -115,7 +118,9 @@ impl Transfers {
     pub fn request_dependency(&mut self, dependency: Dependency, ask_time: Instant) {
         match dependency {
             Dependency::Bundle(id) => {
+                self.next_serial += 1;
                 let request = Request {
+                    serial: self.next_serial,
                     ask_time,
                     ..Request::default()
                 };
@@ -305,8 +310,12 @@ impl Transfers {
                     .write_file(name, name.locate_chunk(index).start, &pages)?;
                 copied_count += 1;
             } else {
-                self.requests
-                    .insert(Part::Chunk(name, index), Request::default());
+                self.next_serial += 1;
+                let request = Request {
+                    serial: self.next_serial,
+                    ..Request::default()
+                };
+                self.requests.insert(Part::Chunk(name, index), request);
                 download.open_chunk_count += 1;
             }
         }
@@ -332,13 +341,17 @@ impl Transfers {
     /// Asks the least busy gateway for each part that is due.
     fn send_requests(&mut self, now: Instant, links: &mut Links, connected_peers: GatewaySet) {
         let mut batches = BTreeMap::<u8, Vec<Part>>::new();
-        for (part, request) in &mut self.requests {
+        let mut due = Vec::from_iter(
+            (self.requests.iter_mut()).filter(|(_, request)| now >= request.ask_time),
+        );
+        due.sort_unstable_by_key(|(_, request)| request.serial);
+        for (part, request) in due {
             let counts = &mut self.requested_counts;
             let candidates = GatewaySet(connected_peers.0 & !request.asked_peers.0);
             let peer = (candidates.iterate_indexes())
                 .filter(|index| counts[usize::from(*index)] < MAX_REQUESTED_PART_COUNT)
                 .min_by_key(|index| counts[usize::from(*index)]);
-            if let Some(peer) = peer.filter(|_| now >= request.ask_time) {
+            if let Some(peer) = peer {
                 counts[usize::from(peer)] += 1;
                 request.asked_peers.0 |= 1 << peer;
                 request.ask_time = now + HEDGE_DELAY;

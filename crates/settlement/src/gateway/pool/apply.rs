@@ -226,8 +226,11 @@ impl<D: Disk> Pool<D> {
         subject: Subject,
         signature: StoredSignature,
     ) -> io::Result<()> {
-        (self.requests.changed_sites).extend(subject.list_sites(&self.store)?);
-        store_signature(&mut self.store, subject, signature)
+        let signers = store_signature(&mut self.store, subject, signature)?;
+        if signers.is_majority_of(self.manifest.parameters.gateways) {
+            (self.requests.changed_sites).extend(subject.list_sites(&self.store)?);
+        }
+        Ok(())
     }
 
     pub(super) fn is_log_running(&self, now: Instant) -> bool {

@@ -12,7 +12,7 @@ pub use freshness::MAX_READ_INDEX_AGE;
 
 use super::attendance::Attendance;
 use super::book::{Book, predict_period_sum};
-use super::certificates::{Certifier, Unsigned};
+use super::certificates::{BatchCache, Certifier, Unsigned};
 use super::claim::Submission;
 use super::delivery::Delivery;
 use super::entry_sites::EntrySites;
@@ -110,6 +110,7 @@ pub struct Pool<D> {
     delayed_messages: BTreeMap<u8, VecDeque<DelayedMessage>>,
     /// A deadline can decide more receipts than one step signs.
     unsigned_decisions: VecDeque<Unsigned>,
+    batches: BatchCache,
     delivery: Delivery,
     inbox: Inbox,
     requests: Requests,
@@ -190,6 +191,7 @@ impl<D: Disk> Pool<D> {
             transfers: Transfers::default(),
             delayed_messages: BTreeMap::new(),
             unsigned_decisions: VecDeque::new(),
+            batches: BatchCache::default(),
             inbox: Inbox::default(),
             requests: Requests::default(),
             links: Links::default(),
@@ -293,6 +295,7 @@ impl<D: Disk> Pool<D> {
     pub fn set_manifest(&mut self, now: Instant, manifest: Arc<Manifest>) -> io::Result<()> {
         if GatewayKeys::new(&manifest.parameters) != GatewayKeys::new(&self.manifest.parameters) {
             self.newest_header = None;
+            self.batches = BatchCache::default();
         }
         self.replica
             .set_membership(now, Membership::new(&manifest), &mut self.store)?;
@@ -485,6 +488,7 @@ impl<D: Disk> Pool<D> {
             newest_header: self.newest_header.as_ref(),
             is_current,
 
+            batches: &mut self.batches,
             inbox: &mut self.inbox,
             links: &mut self.links,
         };
