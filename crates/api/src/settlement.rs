@@ -43,6 +43,9 @@ pub struct SettlementStatus {
     /// The gateways that have taken part in the log in the last 5 s, this one included.
     #[serde(default)]
     pub responsive_gateways: Vec<String>,
+    /// The files of receipts that this gateway lacks or cannot read. It fetches them from the others.
+    #[serde(default)]
+    pub missing_file_count: u64,
 }
 
 /// It holds until the next row. An absent price stays as it is.

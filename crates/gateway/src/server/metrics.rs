@@ -14,6 +14,7 @@ const JOULES_PER_WATT_HOUR: f64 = 3600.0;
 pub(super) struct ProcessHealth {
     pub certificate_expiry_ms: Option<u64>,
     pub is_settlement_stalled: bool,
+    pub missing_settlement_file_count: u64,
     pub is_storage_failing: bool,
 }
 
@@ -127,6 +128,11 @@ fn list_gauges(
             "settlement_stalled",
             "1 if the settlement log has not been running for 30 s",
             from_flag(health.is_settlement_stalled),
+        ),
+        (
+            "settlement_missing_files",
+            "Files of receipts that this gateway lacks or cannot read",
+            Some(health.missing_settlement_file_count as f64),
         ),
         (
             "storage_failing",

@@ -135,6 +135,14 @@ impl GatewayState {
                 severity: Severity::Warning,
                 message: format!("Settlement is delayed: {}", settlement.description),
             });
+        } else if settlement.missing_file_count > 0 {
+            status.alarms.push(Alarm {
+                severity: Severity::Warning,
+                message: format!(
+                    "Receipts have fewer copies than usual: {}",
+                    settlement.description
+                ),
+            });
         }
         status
             .alarms
@@ -158,10 +166,12 @@ impl GatewayState {
     }
 
     pub fn get_health(&self) -> ProcessHealth {
+        let settlement = self.pool.get_status();
         ProcessHealth {
             certificate_expiry_ms: (self.certificate.as_ref())
                 .map(|certificate| certificate.get_expiry_ms()),
-            is_settlement_stalled: self.pool.get_status().is_stalled,
+            is_settlement_stalled: settlement.is_stalled,
+            missing_settlement_file_count: settlement.missing_file_count,
             is_storage_failing: self.is_history_failing.load(Ordering::Relaxed)
                 || self.history.repair_state.is_damaged()
                 || self.stop.get_storage_error().is_some(),

@@ -34,6 +34,8 @@ pub(super) fn describe_status(
         next_interval: status.and_then(|status| status.next_interval),
         period: status.and_then(|status| status.period),
         applied_index: status.map_or(0, |status| status.applied_index),
+        missing_file_count: (status.and_then(|status| status.missing_files))
+            .map_or(0, |(file_count, _)| file_count as u64),
         voter_sets: (status.iter().flat_map(|status| &status.voter_sets))
             .map(|voters| list_gateway_names(*voters))
             .collect(),

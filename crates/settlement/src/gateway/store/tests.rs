@@ -129,7 +129,8 @@ fn missing_segment_hides_only_its_own_receipts() {
     let mut database = Database::open(MemoryStore::default()).unwrap();
     let receipts = fill_database(&mut database, 3);
     finish_checkpoints(&mut database);
-    for segment in database.state.segments[..19].to_vec() {
+    for index in 0..19 {
+        let segment = database.state.segments[index];
         let content = database.disk.files.remove(&segment.name).unwrap();
         let unavailable_count = check_receipts(&database, &receipts);
         assert!(unavailable_count as u64 <= segment.receipt_count);
