@@ -7,9 +7,11 @@ use crate::relay::RelayService;
 use crate::report::{GatewayUsage, Save};
 use crate::virtual_site::VirtualSite;
 use anyhow::{Context, Result};
+use nexbridge_api::settlement::SettlementStatus;
+use nexbridge_client::{ClientOptions, GatewayClient};
 use nexbridge_fleet::generate::GeneratedFleet;
 use nexbridge_fleet::{
-    FleetSettings, FleetSpecification, NodeLaunch, NodeSettings, ProcessSet, Role,
+    FleetDirectory, FleetSettings, FleetSpecification, NodeLaunch, NodeSettings, ProcessSet, Role,
     build_node_command, create_fleet_directory,
 };
 use nexbridge_node::read_wall_clock;
@@ -20,9 +22,9 @@ use nexbridge_types::{Manifest, NodeId, NodeManifest};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, VecDeque};
-use std::fs::File;
+use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 
@@ -44,6 +46,9 @@ pub struct Fleet {
     /// The index of an id is its node index in the emulator.
     node_ids: Vec<NodeId>,
     gateways: ProcessSet<NodeId>,
+    program: PathBuf,
+    directory: FleetDirectory,
+    launches: BTreeMap<NodeId, NodeLaunch>,
 }
 
 impl Fleet {
@@ -106,7 +111,10 @@ impl Fleet {
 
         let (save_sender, save_receiver) = channel();
         let floods = Arc::default();
-        for (manifest, sites) in build_relays(&generated) {
+        for (manifest, mut sites) in build_relays(&generated) {
+            if arguments.age.is_some() {
+                sites.iter_mut().for_each(VirtualSite::skip_clearings);
+            }
             let id = manifest.member.id;
             let secret = &generated.secrets[get_index(id)];
             let listen: SocketAddr = get_listen_address(id);
@@ -123,6 +131,9 @@ impl Fleet {
             emulator,
             node_ids,
             gateways,
+            program: program.clone(),
+            directory: created.directory,
+            launches: created.nodes.into_iter().collect(),
         };
         Ok((fleet, save_receiver))
     }
@@ -138,6 +149,31 @@ impl Fleet {
             Some((*id, usage.ok()?))
         };
         self.gateways.list_keys().filter_map(read_usage).collect()
+    }
+
+    /// Restarts it without its settlement log.
+    pub fn empty_gateway(&mut self, id: NodeId) -> Result<()> {
+        self.gateways.kill(&[id]);
+        fs::remove_dir_all(self.directory.get_data_path(id).join("settlement"))?;
+        let mut command =
+            build_node_command(&self.program, &self.directory, id, &self.launches[&id]);
+        command.stderr(File::create(
+            self.directory.get_data_path(id).with_extension("log"),
+        )?);
+        self.gateways.spawn(id, command)
+    }
+
+    /// Returns `None` while the gateway does not answer.
+    pub fn fetch_settlement_status(&self, id: NodeId) -> Option<SettlementStatus> {
+        let url = fs::read_to_string(self.directory.get_data_path(id).join("url")).ok()?;
+        let options = ClientOptions {
+            urls: vec![url.trim().to_owned()],
+            ..ClientOptions::default()
+        };
+        GatewayClient::new(&options)
+            .ok()?
+            .fetch_settlement_status(0)
+            .ok()
     }
 
     /// The leader is the gateway that has sent the most since the emulator's last statistics.

@@ -4,6 +4,7 @@
 //! and relay. Every site of the manifest is a [`virtual_site::VirtualSite`] behind its nearest inlet, or entry site.
 //! The hops behind those, the clearing and the sites' disks are omitted. `docs/scale.md` has the results.
 
+mod age;
 mod entry_site;
 mod fleet;
 mod inlet;
@@ -41,6 +42,10 @@ struct Arguments {
     /// Kills the log's leader this many seconds after the end of the last interval.
     #[arg(long, value_name = "SECONDS")]
     kill_leader_after: Option<u32>,
+    /// Saves this many receipts, and reports how the costs change with their number. Sites file as soon as they can,
+    /// so use a short `--interval`.
+    #[arg(long, value_name = "RECEIPT_COUNT", conflicts_with_all = ["interval_count", "kill_leader_after"])]
+    age: Option<u64>,
     /// The gateways' binary. By default it is the `nexbridged` beside this one.
     #[arg(long)]
     program: Option<PathBuf>,
@@ -59,6 +64,9 @@ fn main() -> Result<()> {
     let temporary_directory = tempfile::tempdir()?;
     let directory = (arguments.output.as_deref()).unwrap_or(temporary_directory.path());
     let (mut fleet, save_receiver) = Fleet::start(&arguments, directory)?;
+    if let Some(receipt_count) = arguments.age {
+        return age::age_fleet(&mut fleet, &save_receiver, receipt_count);
+    }
     let schedule = fleet.schedule;
     let mut saves = Saves::new(save_receiver, arguments.sites);
 

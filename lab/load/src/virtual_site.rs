@@ -33,6 +33,8 @@ pub struct VirtualSite {
     uplink: Uplink,
     /// From a header to the receipt of its clearing.
     filing_window: Range<Duration>,
+    /// See [`Self::skip_clearings`].
+    skips_clearings: bool,
     acknowledgement: Option<Acknowledgement>,
     newest_interval: Option<Interval>,
     /// When the next receipt is due, and whether it follows a clearing.
@@ -69,12 +71,19 @@ impl VirtualSite {
             peers: neighbor_ids.filter(|id| !id.is_gateway()).collect(),
             uplink,
             filing_window: ClearingTimes::new(&manifest.parameters).get_filing_window(),
+            skips_clearings: false,
             acknowledgement: None,
             newest_interval: None,
             filing: None,
             is_pending: false,
             request_count: 0,
         }
+    }
+
+    /// Makes the site file at once, and one receipt with links for each interval even if it is late.
+    pub fn skip_clearings(&mut self) {
+        self.skips_clearings = true;
+        self.filing_window = Duration::ZERO..Duration::from_millis(500);
     }
 
     /// Schedules the opening receipt.
@@ -113,7 +122,7 @@ impl VirtualSite {
                 self.acknowledgement = Some(acknowledgement);
                 self.is_pending = false;
                 if self.newest_interval >= Some(acknowledgement.next_interval) {
-                    self.filing = Some((now, false));
+                    self.filing = Some((now, self.skips_clearings));
                 }
             }
         }
@@ -128,7 +137,12 @@ impl VirtualSite {
     fn build_receipt(&self, has_links: bool) -> Receipt {
         let (sequence, intervals) = match self.acknowledgement.zip(self.newest_interval) {
             Some((last, newest)) => {
-                let end = (newest + 1).min(last.next_interval + MAX_RECEIPT_INTERVAL_COUNT);
+                let max_count = if self.skips_clearings {
+                    1
+                } else {
+                    MAX_RECEIPT_INTERVAL_COUNT
+                };
+                let end = (newest + 1).min(last.next_interval + max_count);
                 (last.sequence + 1, last.next_interval..end)
             }
             None => (0, 0..0),
