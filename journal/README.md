@@ -11,6 +11,8 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [A gather that repairs itself, without a commit](gather-repair.md)
 - [Loss bursts: debouncing small losses of membership](loss-bursts.md)
 - [Failure detection, and behavior on overloaded hosts](overload-and-failure-detection.md)
+- [Hosts that stall](slow-hosts.md)
+- [Epochs on mobile links](mobile-links.md)
 - [Switching from one result to the next](switching-offers.md)
 - [The balancing law](balancing-law.md)
 - [A cap on circulating power](circulation-cap.md)

@@ -13,7 +13,7 @@ pub const MAX_TRANSIENT: Duration = Duration::from_millis(2_600);
 const LEAD_SHARE: f64 = 0.6;
 /// The period grows with the latency so that about this many epochs are unfinished at most. Without
 /// that, an overloaded fleet starts epochs faster than it finishes them and never recovers.
-const UNFINISHED_EPOCH_COUNT: u32 = 3;
+const UNFINISHED_EPOCH_COUNT: u32 = 6;
 const MAX_STRETCHED_PERIOD: Duration = Duration::from_secs(3);
 /// Each write restarts a revert timer, so the survivors know a dead site's last one only if there is one per
 /// period. A smaller fleet needs finer steps, because one site's step is a larger part of its tolerance.
@@ -50,6 +50,11 @@ impl LeaseTiming {
             period: base_period.max(stretched_period),
             latency,
         }
+    }
+
+    /// Returns the latency of a mesh in which an announcement reaches every site within `flood_time`.
+    pub fn compute_latency(flood_time: Duration) -> Duration {
+        flood_time.div_f64(LEAD_SHARE)
     }
 
     /// The time in which an announcement reaches every site. No lease starts sooner after it.

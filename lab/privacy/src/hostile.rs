@@ -132,6 +132,7 @@ impl HostileNeighbor {
             base_period: Default::default(),
             duration_ms: 30_000,
             suspects_loss: false,
+            tolerated_stall: Default::default(),
             held_commands: Default::default(),
             basis: Basis::Lease(AnnouncedLease {
                 result,

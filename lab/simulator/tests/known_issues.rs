@@ -261,7 +261,6 @@ fn site_that_restarts_in_a_battery_outage_saves_in_time() {
 
 /// A lattice of 3,218 sites is split for 36 s, and a gateway and a fifth of the sites pause.
 #[test]
-#[should_panic(expected = "saved_in_time")]
 fn deep_mesh_of_thousands_saves_in_time_after_faults() {
     const SEED: u64 = 611_002;
     const DURATION_S: f64 = 62.0;
@@ -306,7 +305,13 @@ fn mobile_workload_survivors_follow_a_reversal() {
 #[test]
 #[should_panic(expected = "lost_share")]
 fn constant_workload_costs_only_the_lost_share() {
-    assert_rule_holds_in_workload(Workload::Constant, 20, 80.0, &[5, 2, 3], "lost_share");
+    assert_rule_holds_in_workload(
+        Workload::Constant,
+        20,
+        80.0,
+        &Vec::from_iter(1..=24),
+        "lost_share",
+    );
 }
 
 #[test]

@@ -91,7 +91,7 @@ impl Controller {
             self.balancing_since = now;
         }
         let is_leaving = self.drain_started_at.is_some();
-        let desired = if is_leaving {
+        let desired = if is_leaving || self.reserve_started_at.is_some() {
             [range.clamp(0.0); KNOT_COUNT]
         } else {
             self.balancer.handle_power(input, self.curve[CENTER_KNOT]);
@@ -145,7 +145,7 @@ impl Controller {
                     rating: get_rating(self.device.get_nameplate()),
                     period: request.timing.period,
                     has_overshot: self.balancer.has_overshot(),
-                    drain_started_at: self.drain_started_at,
+                    drain_started_at: self.drain_started_at.or(self.reserve_started_at),
                 };
                 self.tracker
                     .advance_curve(now, &mut self.curve, &goal, budget)

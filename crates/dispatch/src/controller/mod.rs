@@ -60,6 +60,7 @@ pub struct Controller {
     /// If true, an idle fleet may be one that has lost its setpoint in a blackout.
     has_restarted: bool,
     allows_counterflow: bool,
+    reserve_started_at: Option<Instant>,
     ramp_delay: Duration,
     is_drain_requested: bool,
     drain_started_at: Option<Instant>,
@@ -106,6 +107,7 @@ impl Controller {
             is_fleet_active: false,
             has_restarted: false,
             allows_counterflow: true,
+            reserve_started_at: None,
             ramp_delay: Duration::ZERO,
             is_drain_requested: false,
             drain_started_at: None,
@@ -176,6 +178,11 @@ impl Controller {
     /// Completes the offer for an epoch with [`crate::Topic::CIRCULATION`].
     pub fn write_circulation_lanes(&mut self, now: Instant, offer: &mut Offer, unit: LaneUnit) {
         (self.circulation).write_topic_lanes(now, offer, unit, &self.schedule, &self.device);
+    }
+
+    /// Sets since when the site keeps its power in *reserve*: it delivers only what the others' inner knots cannot.
+    pub fn set_reserve_start(&mut self, time: Option<Instant>) {
+        self.reserve_started_at = time;
     }
 
     /// Takes the time by which the site hears its leases after their start, which slows the change of its offers.

@@ -6,6 +6,7 @@
 
 use crate::context::LinkActivity;
 use crate::wire::datagram::Acknowledgement;
+use nexbridge_types::battery::REVERT_TIMEOUT;
 use nexbridge_types::{Instant, NodeId};
 use std::time::Duration;
 
@@ -22,17 +23,24 @@ const REQUESTS_PER_TIMEOUT: u32 = 5;
 /// Repeated requests overlap instead of each waiting for its reply, so that detecting a failure takes
 /// 3.3 reply timeouts instead of 6.
 const OVERLAPPING_REQUEST_COUNT: u32 = 3;
-/// An urgent frame is copied after this long, if that saves at least half of a reply timeout per loss.
-const COPY_DELAY: Duration = Duration::from_millis(80);
+/// On a slow link, frames are copied and requests are repeated after this long.
+pub const COPY_DELAY: Duration = Duration::from_millis(40);
 /// From the first request. A busy host stalls for a few hundred ms, and a shorter timeout leaves its
 /// sites out of results. See journal/gather-repair.md.
-const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(350);
+pub const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(350);
+/// For this long after a stall, a peer is expected to have more.
+pub const STALL_MEMORY: Duration = Duration::from_secs(10);
 /// A down link is probed at most this far apart, which bounds the time to notice that a partition has healed.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 /// For this long, a down link may merely be starting or in a burst of loss.
 const MAX_INTERRUPTION: Duration = Duration::from_millis(1100);
 /// Covers the probes and replies that are in flight on a link whose timeout has become far too short.
 const SEND_HISTORY_LENGTH: u64 = 128;
+
+/// Whether a link is too slow to leave every loss to a retransmission.
+pub fn needs_copies(reply_timeout: Duration) -> bool {
+    reply_timeout > COPY_DELAY * 4
+}
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -44,8 +52,6 @@ struct Request {
 /// How soon the peer's next frame is expected.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Wait {
-    /// A reply to a frame of which a slow link carries a second copy before the reply is due.
-    Urgent,
     Reply,
     /// The frame depends on other nodes, so the peer is only polled.
     Poll,
@@ -59,6 +65,11 @@ pub struct Liveness {
     down_at: Instant,
     /// Whether that was by a timeout, and not by a start or a pause of either process.
     has_timed_out: bool,
+    /// The time by which the initiator has extended the least timeout, because much of the fleet stalls.
+    tolerated_stall: Duration,
+    /// The longest recent time for which the peer has not answered although nothing was lost, and when it last did so.
+    stall: Duration,
+    stalled_at: Instant,
     /// Whether the outstanding request tests a peer that may be part of a known loss. It then has no least timeout.
     is_suspect: bool,
     wait: Option<Wait>,
@@ -66,11 +77,12 @@ pub struct Liveness {
     send_times: [Instant; SEND_HISTORY_LENGTH as usize],
     /// The send time of the newest datagram that the peer has acknowledged.
     heard_until: Instant,
+    /// When the newest acknowledgement has arrived.
+    acknowledged_at: Instant,
     /// The oldest request that no datagram has acknowledged.
     request: Option<Request>,
     is_request_due: bool,
     retry_at: Option<Instant>,
-    copy_at: Option<Instant>,
     is_timer_restarted: bool,
     round_trip: Duration,
     round_trip_deviation: Duration,
@@ -87,15 +99,18 @@ impl Liveness {
             is_up: false,
             down_at: now,
             has_timed_out: false,
+            tolerated_stall: Duration::ZERO,
+            stall: Duration::ZERO,
+            stalled_at: now,
             is_suspect: false,
             wait: None,
             next_counter: 0,
             send_times: [now; _],
             heard_until: Instant::default(),
+            acknowledged_at: Instant::default(),
             request: None,
             is_request_due: true,
             retry_at: None,
-            copy_at: None,
             is_timer_restarted: false,
             round_trip: INITIAL_ROUND_TRIP,
             round_trip_deviation: INITIAL_ROUND_TRIP / 4,
@@ -117,13 +132,33 @@ impl Liveness {
         self.round_trip
     }
 
-    pub fn get_activity(&self, peer: NodeId) -> LinkActivity {
+    pub fn get_activity(&self, now: Instant, peer: NodeId) -> LinkActivity {
         let request = self.request.filter(|_| !self.is_up && self.has_timed_out);
         LinkActivity {
             peer,
             heard_until: self.heard_until,
             unanswered_since: request.map(|request| request.sent_at),
             round_trip: self.round_trip,
+            recent_stall: self.get_recent_stall(now),
+        }
+    }
+
+    fn get_recent_stall(&self, now: Instant) -> Duration {
+        self.stall * u32::from(now - self.stalled_at < STALL_MEMORY)
+    }
+
+    pub fn set_tolerated_stall(&mut self, stall: Duration) {
+        self.tolerated_stall = stall;
+    }
+
+    /// Takes the next datagram of the peer's sequence, before its acknowledgement. If that ends a silence, the peer has
+    /// sent nothing meanwhile, so its host and not the link was the cause. After a longer one, its inverter has reverted.
+    pub fn record_stall(&mut self, now: Instant) {
+        let silence = (self.request)
+            .filter(|request| request.retry_count >= REQUESTS_PER_TIMEOUT)
+            .map(|request| now - request.sent_at);
+        if let Some(silence) = silence.filter(|silence| *silence < REVERT_TIMEOUT) {
+            (self.stall, self.stalled_at) = (self.get_recent_stall(now).max(silence), now);
         }
     }
 
@@ -134,7 +169,7 @@ impl Liveness {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.copy_at.into_iter().chain(self.retry_at).min()
+        self.retry_at
     }
 
     /// Marks the link down until the peer acknowledges a datagram that has yet to be sent.
@@ -205,11 +240,17 @@ impl Liveness {
             self.is_timer_restarted = !is_new_wait;
             let timeout = self.get_reply_timeout();
             self.retry_at = wait.map(|wait| match wait {
-                Wait::Urgent | Wait::Reply => now + timeout,
+                Wait::Reply => now + timeout,
                 Wait::Poll => now + timeout * 2,
             });
-            self.copy_at =
-                (wait == Some(Wait::Urgent) && timeout > COPY_DELAY * 2).then(|| now + COPY_DELAY);
+        }
+    }
+
+    /// Keeps later frames from postponing the retransmission of one that has awaited its reply since `time`.
+    pub fn limit_wait(&mut self, time: Instant) {
+        let deadline = time + self.get_reply_timeout();
+        if self.request.is_none() {
+            self.retry_at = self.retry_at.map(|retry_at| retry_at.min(deadline));
         }
     }
 
@@ -222,6 +263,7 @@ impl Liveness {
         let newest = self.next_counter.checked_sub(1)?;
         let lag = u64::from((newest as u16).wrapping_sub(acknowledgement.counter));
         let counter = newest.checked_sub(lag)?;
+        self.acknowledged_at = now;
         let sent_at = self.send_times[(counter % SEND_HISTORY_LENGTH) as usize];
         if lag < SEND_HISTORY_LENGTH {
             self.heard_until = self.heard_until.max(sent_at);
@@ -250,18 +292,16 @@ impl Liveness {
 
     /// Returns whether the awaited frames are to be repeated.
     pub fn handle_timeout(&mut self, now: Instant) -> bool {
-        let is_copy_due = self.copy_at.take_if(|copy_at| now >= *copy_at).is_some();
         if self.retry_at.take_if(|retry_at| now >= *retry_at).is_none() {
-            // The copy must not restart the timer.
-            self.is_timer_restarted |= is_copy_due;
-            return is_copy_due;
+            return false;
         }
         self.is_request_due = true;
         if let Some(request) = &mut self.request {
             // Counting retries keeps a stall of this process from looking like a silent peer.
             request.retry_count += 1;
             let is_silent = request.retry_count >= REQUESTS_PER_TIMEOUT
-                && (self.is_suspect || now - request.sent_at >= MIN_LINK_TIMEOUT);
+                && (self.is_suspect
+                    || now - request.sent_at >= MIN_LINK_TIMEOUT + self.tolerated_stall);
             if self.is_up && is_silent {
                 self.mark_down(now, true);
             }
@@ -309,10 +349,15 @@ impl Liveness {
             ((now - self.down_at) / 4)
                 .min(MAX_PROBE_INTERVAL)
                 .max(timeout)
-        } else if retry_count + 1 < REQUESTS_PER_TIMEOUT {
-            timeout / OVERLAPPING_REQUEST_COUNT
-        } else {
+        } else if retry_count + 1 >= REQUESTS_PER_TIMEOUT {
             timeout
+        } else if !needs_copies(timeout) {
+            timeout / OVERLAPPING_REQUEST_COUNT
+        } else if retry_count == 0 && now - self.acknowledged_at < timeout {
+            // The peer is running, so one request probably repairs the loss.
+            timeout
+        } else {
+            COPY_DELAY.max(timeout / 8)
         }
     }
 }

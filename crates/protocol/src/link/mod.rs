@@ -9,7 +9,7 @@ mod stream;
 mod window;
 
 pub use handshake::Identity;
-pub use liveness::{Liveness, Wait};
+pub use liveness::{COPY_DELAY, Liveness, MIN_LINK_TIMEOUT, STALL_MEMORY, Wait, needs_copies};
 pub use sealed::{open_message, seal_message};
 pub use stream::{BacklogOverflow, Stream, StreamLimits};
 
@@ -277,6 +277,8 @@ impl Link {
         let plaintext = &plaintext[..length];
         let missing_count =
             (self.window.get_highest()).map_or(0, |highest| counter.saturating_sub(highest + 1));
+        let is_consecutive =
+            (self.window.get_highest()).is_some_and(|highest| counter == highest + 1);
         let was_working = self.liveness.is_up() || self.liveness.has_recent_timeout(now);
         if !self.window.accept(counter) {
             return Err(DatagramError::Replayed);
@@ -284,6 +286,9 @@ impl Link {
         let header = LinkHeader::decode(&mut &*plaintext)?;
         if self.window.get_highest() == Some(counter) {
             (self.address, self.highest_received_at) = (Some(source), now);
+        }
+        if is_consecutive {
+            self.liveness.record_stall(now);
         }
         let round_trip = (header.acknowledgement)
             .and_then(|acknowledgement| self.liveness.handle_acknowledgement(now, acknowledgement));

@@ -20,7 +20,7 @@ pub use transmit::Transmit;
 use crate::bulk::BulkLink;
 use crate::command::Command;
 use crate::context::Context;
-use crate::link::{Identity, Link, Liveness};
+use crate::link::{Identity, Link, Liveness, MIN_LINK_TIMEOUT};
 use crate::rounds::Rounds;
 use crate::{ClockReading, Counters, EpochTap, SavedClock, SetpointError, SetpointStatus};
 use neighbor::{Neighbor, build_link_sets, has_slow_links};
@@ -293,6 +293,8 @@ impl Node {
                 continue;
             }
             self.pending_links |= 1 << link_index;
+            (self.neighbors[link_index].link.liveness)
+                .set_tolerated_stall(self.rounds.stalls.tolerated_stall);
             if self.neighbors[link_index].link.handle_timeout(
                 now,
                 &self.identity,
@@ -301,7 +303,7 @@ impl Node {
                 if self.up_links[link_index]
                     && self.neighbors[link_index].link.liveness.has_become_silent()
                 {
-                    self.rounds.handle_silent_link(now);
+                    self.run_rounds(now, |rounds, context| rounds.handle_silent_link(context));
                 }
                 self.update_link_state(now, link_index);
                 // While the link is down, a gather may have come to need it, or the failure may have lasted.
@@ -320,6 +322,7 @@ impl Node {
             self.mark_all_links_pending();
         }
         self.run_rounds(now, |rounds, context| {
+            rounds.epochs.handle_timeout(now);
             rounds.handle_timeout(context);
             rounds.ratio.handle_timeout(context);
         });
@@ -346,7 +349,12 @@ impl Node {
     /// After a pause, every link must prove itself again. Queued datagrams cannot, so their frames are discarded.
     fn detect_pause(&mut self, now: Instant) {
         let last_active_at = std::mem::replace(&mut self.last_active_at, now);
-        if now - last_active_at > PAUSE_THRESHOLD && now - self.poll_timeout() > PAUSE_THRESHOLD {
+        if now - last_active_at <= MIN_LINK_TIMEOUT {
+            return;
+        }
+        let delay = now - last_active_at.max(self.poll_timeout());
+        self.rounds.stalls.handle_delay(now, delay);
+        if delay > PAUSE_THRESHOLD {
             self.counters.pauses += 1;
             self.rounds.handle_pause(now, &self.manifest.parameters);
             self.command.handle_timeout(now);
@@ -430,7 +438,7 @@ impl Node {
 
     fn repeat_awaited_frames(&mut self, now: Instant, link_index: usize) {
         self.neighbors[link_index].repeat_overdue_segments(now);
-        self.rounds.epochs.repeat_awaited_messages(link_index);
+        self.rounds.epochs.repeat_awaited_messages(now, link_index);
         let peer_state = &mut self.neighbors[link_index].flood;
         if self.command.flood.is_awaiting_reply(peer_state) {
             peer_state.repeat_frame();
@@ -455,7 +463,7 @@ impl Node {
             get_link_sets: &|| build_link_sets(now, &self.neighbors),
             list_link_activities: &|| {
                 let links = self.neighbors.iter().map(|neighbor| &neighbor.link);
-                Vec::from_iter(links.map(|link| link.liveness.get_activity(link.peer.id)))
+                Vec::from_iter(links.map(|link| link.liveness.get_activity(now, link.peer.id)))
             },
             get_reply_timeout: &get_reply_timeout,
             has_slow_links: &|| has_slow_links(&self.neighbors),

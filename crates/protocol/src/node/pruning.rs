@@ -12,8 +12,6 @@ use std::time::Duration;
 
 /// A link carries the announcements of this many epochs after one in which its peer needed it.
 const EAGER_EPOCH_COUNT: u32 = 8;
-/// On a slower link, a retransmission would arrive after the peer considers the epoch overdue.
-const MAX_REPLY_TIMEOUT: Duration = Duration::from_millis(150);
 
 /// The state of one link. It must be discarded when the link goes down.
 #[derive(Default)]
@@ -48,7 +46,7 @@ impl AnnouncementPruning {
             id.rank == frame.id.rank
                 && frame.id.sequence.saturating_sub(id.sequence) > EAGER_EPOCH_COUNT
         });
-        if is_redundant && !is_late && liveness.get_reply_timeout() < MAX_REPLY_TIMEOUT {
+        if is_redundant && !is_late {
             frame.announcement = None;
         }
     }

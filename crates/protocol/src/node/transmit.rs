@@ -2,7 +2,7 @@
 
 use super::neighbor::{Neighbor, has_loss_bursts};
 use super::{Direction, Node};
-use crate::link::Wait;
+use crate::link::{Wait, needs_copies};
 use crate::wire::datagram::{LinkHeader, MAX_PLAINTEXT_LENGTH};
 use crate::wire::frame::{Frame, MAX_TIME_FRAMES_LENGTH, UnknownFrame};
 use crate::wire::{MAX_DATAGRAM_LENGTH, MAX_RECORD_OVERHEAD};
@@ -113,9 +113,7 @@ impl Node {
         let neighbor = &mut self.neighbors[link_index];
         neighbor.write_segments(now, output);
         let expectation = self.rounds.epochs.get_expectation(link_index);
-        let wait = if expectation == Some(Expectation::SumAcknowledgement) {
-            Some(Wait::Urgent)
-        } else if expectation == Some(Expectation::Reply)
+        let wait = if expectation == Some(Expectation::Reply)
             || neighbor.has_unacknowledged_segments()
             || self.command.flood.is_awaiting_reply(&neighbor.flood)
         {
@@ -129,13 +127,18 @@ impl Node {
         };
         let neighbor = &mut self.neighbors[link_index];
         (neighbor.link.liveness).set_wait(now, wait, output.len() < capacity);
+        if let Some(time) = self.rounds.epochs.find_oldest_awaited_time(link_index) {
+            neighbor.link.liveness.limit_wait(time);
+        }
         neighbor.write_unacknowledged_frames(output);
     }
 
     fn write_epoch_frames(&mut self, now: Instant, link_index: usize, output: &mut &mut [u8]) {
         let max_length = self.rounds.epochs.get_max_frame_length();
+        let liveness = &self.neighbors[link_index].link.liveness;
+        let is_link_slow = liveness.is_up() && needs_copies(liveness.get_reply_timeout());
         while output.len() >= max_length
-            && let Some(mut frame) = self.rounds.epochs.poll_frame(now, link_index)
+            && let Some(mut frame) = self.rounds.epochs.poll_frame(now, link_index, is_link_slow)
         {
             if !has_loss_bursts(now, &self.neighbors) {
                 let Neighbor { pruning, link, .. } = &mut self.neighbors[link_index];

@@ -141,7 +141,12 @@ impl Election {
         reply_timeout: Duration,
         rng: &mut impl Rng,
     ) {
+        // The renewal by the first or second gateway must reach the sites before their lease ends.
+        let slack = (timing.get_length() - timing.period - timing.get_lead())
+            .saturating_sub(reply_timeout / 2);
         let margin = (reply_timeout * 2)
+            .min(slack.div_f64(1.0 + 2.0 * GATEWAY_TAKEOVER_DELAY))
+            .max(reply_timeout)
             .max(timing.latency / 4)
             .max(MIN_STALE_MARGIN);
         self.current = Some(priority);

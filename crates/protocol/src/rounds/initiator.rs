@@ -3,6 +3,7 @@
 use super::election::Priority;
 use super::finished_epoch::FinishedEpoch;
 use super::issuer::{LeaseRequest, TotalKind};
+use super::stalls::{find_common_stall, has_stalling_peer};
 use super::{Context, Rounds};
 use crate::command::{Command, HeldLease};
 use crate::context::LinkActivity;
@@ -47,6 +48,7 @@ impl Rounds {
         let is_silence_suspect = !(context.get_link_sets)().has_loss_bursts;
         let circulation_cap = (context.command.limits)
             .find_lowest(LimitKind::Circulating, self.get_trusted_time(now));
+        let links = (context.list_link_activities)();
         let mut statement = Statement {
             layout: Layout::from_level(parameters.get_active_level()),
             topic: Topic::select_for_epoch(id.sequence, circulation_cap.is_some()),
@@ -68,12 +70,12 @@ impl Rounds {
                 .is_some_and(|time| now - time < REVERT_TIMEOUT)
                 && is_silence_suspect,
             base_period: parameters.get_epoch_period().into(),
+            tolerated_stall: find_common_stall(&links).into(),
             held_commands: self.issuer.list_held_commands(now).map(Into::into),
             basis: Basis::None,
             circulation_cap,
         };
         let timing = statement.get_timing(parameters);
-        let links = (context.list_link_activities)();
         if id.sequence == 0 {
             let inherited = held.filter(|held| now < held.get_end());
             self.election
@@ -84,7 +86,7 @@ impl Rounds {
             timing,
             command,
             renewal_at: self.election.plan_renewal(now, timing.period),
-            hears_majority: self.hears_majority(context, &links),
+            hears_majority: self.hears_majority(context, &links, timing.period),
         };
         let mut renewed_end = None;
         statement.basis = match (self.issuer.issue_lease(request, parameters), held) {
@@ -128,10 +130,12 @@ impl Rounds {
     }
 
     /// Whether this gateway and those that have answered it within a period and a reply are a quorum.
-    fn hears_majority(&self, context: &Context, links: &[LinkActivity]) -> bool {
+    fn hears_majority(&self, context: &Context, links: &[LinkActivity], period: Duration) -> bool {
         let (now, parameters) = (context.now, context.parameters);
-        let since = (now - parameters.get_epoch_period() - (context.get_reply_timeout)())
-            .max(self.election.get_overdue_time());
+        let period = (context.command.get_newest_lease())
+            .map_or(period, |held| held.timing.period.max(period));
+        let since =
+            (now - period - (context.get_reply_timeout)()).max(self.election.get_overdue_time());
         let peers = links.iter().filter(|link| link.heard_until >= since);
         let gateways = GatewaySet::from_iter(peers.map(|link| link.peer).chain([self.id]));
         self.id.is_gateway() && (context.command.flood).has_quorum(now, gateways, parameters)
@@ -170,9 +174,13 @@ impl Rounds {
 
     /// Starts the next epoch at once, and has all nodes test their links. A fault that strikes one neighbor of a gateway
     /// has probably struck many other sites.
-    pub fn handle_silent_link(&mut self, now: Instant) {
+    pub fn handle_silent_link(&mut self, context: &Context) {
+        let now = context.now;
         // The other neighbors that the same fault has struck fall silent a little later.
-        if self.id.is_gateway() && now - self.suspected_at > MIN_SUSPICION_GAP {
+        if self.id.is_gateway()
+            && now - self.suspected_at > MIN_SUSPICION_GAP
+            && !has_stalling_peer(&(context.list_link_activities)())
+        {
             self.silence_found_at = Some(now);
             if self.probes.is_active() && self.election.get_own_rank().is_some() {
                 self.election.hasten_start(now);

@@ -3,16 +3,15 @@
 //! An epoch crosses the mesh twice, but it also waits for failed links, which an announcement bypasses.
 //! The age at which announcements reach the sites therefore limits the latency that leases allow for.
 
+use crate::link::needs_copies;
+use nexbridge_dispatch::LeaseTiming;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The median of this many epochs does not change with the few that meet one fault.
 const SAMPLE_COUNT: usize = 7;
-/// The last site hears an announcement at up to this multiple of the mean age, plus retransmissions.
+/// The last site hears an announcement at up to this multiple of the mean age, unless a retransmission takes longer.
 pub const MAX_AGE_FACTOR: u32 = 2;
-/// A latency covers two crossings of the mesh.
-const MEAN_AGE_FACTOR: u32 = 2 * MAX_AGE_FACTOR;
-const RETRANSMISSION_COUNT: u32 = 2;
 
 struct Sample {
     duration: Duration,
@@ -38,10 +37,14 @@ impl LatencyEstimator {
 
     /// Takes an epoch's `duration`, and the mean age at which its sites joined it.
     pub fn add_sample(&mut self, duration: Duration, mean_age: Duration, reply_timeout: Duration) {
+        // On slow links, waiting for the few sites that need a second retransmission costs more than their delay.
+        let retransmission_count = if needs_copies(reply_timeout) { 1 } else { 2 };
+        let flood_time =
+            (mean_age * MAX_AGE_FACTOR).max(mean_age + reply_timeout * retransmission_count);
         self.samples.truncate(SAMPLE_COUNT - 1);
         self.samples.push_front(Sample {
             duration,
-            max_latency: mean_age * MEAN_AGE_FACTOR + reply_timeout * RETRANSMISSION_COUNT,
+            max_latency: LeaseTiming::compute_latency(flood_time),
         });
     }
 

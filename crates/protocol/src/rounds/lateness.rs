@@ -22,6 +22,8 @@ pub struct Arrival {
     pub max_age_error: Duration,
     /// Whether the site follows no lease of the term.
     pub is_idle: bool,
+    /// Whether the newest lease omits the site. It stops with its hold, which may end before its last lease.
+    pub is_omitted: bool,
 }
 
 impl Arrival {
@@ -36,6 +38,7 @@ impl Arrival {
             // A returning site would resume its whole power in one ramp, whose start it would miss. After a
             // time out of service it resumes within the slew limit.
             || self.is_idle && (self.age > timing.get_regular_lead() || self.has_uncertain_age(timing))
+            || self.is_omitted && self.age > timing.get_regular_lead()
     }
 
     fn compute_ramp_delay(&self, timing: LeaseTiming, has_slow_links: bool) -> Duration {
@@ -98,6 +101,7 @@ mod tests {
                 age,
                 max_age_error: age,
                 is_idle: false,
+                is_omitted: false,
             };
             let mut detector = LatenessDetector::default();
             detector.add_sample(arrival, timing, false);

@@ -17,7 +17,9 @@ mod losses;
 mod open_epoch;
 mod open_epochs;
 mod probes;
+mod repetitions;
 mod shares;
+mod stalls;
 mod sum_history;
 mod terms;
 #[cfg(test)]
@@ -45,6 +47,8 @@ use nexbridge_types::{
 use open_epoch::OpenEpoch;
 use probes::Probes;
 use rand::Rng;
+use repetitions::Repetitions;
+use stalls::OwnStalls;
 use std::collections::VecDeque;
 use terms::{Participation, TermHistory};
 
@@ -81,6 +85,7 @@ pub struct Rounds {
     pub power_cap: Option<Nameplate>,
     /// At a gateway, the sum of the sites' highest ratings.
     pub peak_rating: Power,
+    pub stalls: OwnStalls,
     id: NodeId,
     /// Signs a gateway's announcements. `None` at a site.
     secret: Option<SecretKey>,
@@ -124,6 +129,7 @@ impl Rounds {
             ratio: RatioConsensus::default(),
             power_cap: None,
             peak_rating: Power::ZERO,
+            stalls: OwnStalls::default(),
             secret: id.is_gateway().then(|| secret.clone()),
             gateway_terms: TermHistory::new(now),
             site_terms: TermHistory::new(now),
@@ -147,6 +153,7 @@ impl Rounds {
     pub fn poll_timeout(&self) -> Instant {
         (self.ratio.poll_timeout().into_iter())
             .chain(self.probes.poll_timeout())
+            .chain(self.epochs.poll_timeout())
             .fold(self.election.poll_timeout(), Instant::min)
     }
 
@@ -180,12 +187,10 @@ impl Rounds {
         self.clock.build_hint(now)
     }
 
-    /// Forgets every open epoch, because the rest of the fleet has moved on.
+    /// The open epochs stay: their gathers may be waiting for this node, and a result that counts it may be renewed.
     pub fn handle_pause(&mut self, now: Instant, parameters: &FleetParameters) {
-        self.epochs.clear();
         self.ratio.discard_instances();
         self.pending_leases.clear();
-        self.heard_lease = None;
         self.membership_tag = None;
         self.election
             .wait_for_initiator(now, parameters.get_epoch_period());
@@ -364,6 +369,7 @@ impl Rounds {
         let timing = statement.get_timing(parameters);
         if id.rank.is_gateway_term() {
             self.plan_probes(context, statement, started_at);
+            self.stalls.tolerated_stall = statement.tolerated_stall.into();
             if statement.suspects_loss {
                 (self.suspected_at, self.is_suspicion_new) = (started_at, true);
             }
@@ -390,6 +396,7 @@ impl Rounds {
                 max_age_error: announcement.max_age.saturating_sub(announcement.age),
                 is_idle: context.command.has_round_expired()
                     || !holds_lease_of_term(context, id.rank),
+                is_omitted: !context.command.is_in_round(),
             };
             self.lateness.add_sample(arrival, timing, has_slow_links);
         }
@@ -409,6 +416,7 @@ impl Rounds {
         };
         if let Some(controller) = &mut context.command.controller {
             controller.allow_counterflow(!has_slow_links);
+            controller.set_reserve_start(self.stalls.find_series_start(now));
             controller.set_ramp_delay(self.lateness.get_ramp_delay());
         }
         self.ratio.handle_epoch_start(context, id);
@@ -436,7 +444,6 @@ impl Rounds {
         let input = Input {
             id: self.id,
             offer: (self.power_cap).map_or(offer, |cap| offer.cap_powers(&cap, request.unit)),
-            // A pause closes the epochs, and the site then lacks its offer for a result that counts it.
             follows_basis: followed_id
                 .is_some_and(|id| self.epochs.is_counted(id) && self.epochs.find_mut(id).is_some()),
             is_idle: followed_id.is_none() || !context.command.is_in_round(),
@@ -481,6 +488,7 @@ impl Rounds {
             basis: held.filter(|_| is_initiator).map(Box::new),
             follows_basis: input.follows_basis,
             engine,
+            repetitions: Repetitions::new(links.link_count),
             is_detached: false,
             is_collected: false,
         };

@@ -1,5 +1,6 @@
 //! What a node keeps about an epoch that it has joined.
 
+use super::repetitions::Repetitions;
 use crate::command::HeldLease;
 use crate::wire::announcement::{Announcement, EpochId};
 use crate::wire::lanes::DispatchEpoch;
@@ -16,6 +17,7 @@ pub struct OpenEpoch {
     pub basis: Option<Box<HeldLease>>,
     pub follows_basis: bool,
     pub engine: DispatchEpoch,
+    pub repetitions: Repetitions,
     /// Set when the node's links have changed, after which the engine's link indexes are void.
     pub is_detached: bool,
     /// Whether this node has read the totals from its own engine.

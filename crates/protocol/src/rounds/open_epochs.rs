@@ -40,7 +40,9 @@ impl OpenEpochs {
     /// Keeps the epochs of one term in the order of their sequences.
     pub fn push(&mut self, epoch: OpenEpoch, period: Duration) {
         if self.epochs.len() == MAX_OPEN_EPOCH_COUNT {
-            self.epochs.pop_front();
+            // Each renewal of a result needs the offer of its epoch, however many later ones are unfinished.
+            let index = (self.epochs.iter()).position(|other| !self.is_counted(other.id));
+            self.epochs.remove(index.unwrap_or(0));
         }
         if let Some(tap) = &mut self.tap {
             tap(EpochTapEvent::Joined {
@@ -69,11 +71,6 @@ impl OpenEpochs {
 
     pub fn retain(&mut self, is_kept: impl FnMut(&OpenEpoch) -> bool) {
         self.epochs.retain(is_kept);
-    }
-
-    pub fn clear(&mut self) {
-        self.epochs.clear();
-        self.early_offers = EarlyOffers::default();
     }
 
     /// Closes every epoch that was joined before `id`.
@@ -202,10 +199,34 @@ impl OpenEpochs {
             .max()
     }
 
-    pub fn repeat_awaited_messages(&mut self, link_index: usize) {
+    /// Returns since when the oldest frame on a link has awaited a reply.
+    pub fn find_oldest_awaited_time(&self, link_index: usize) -> Option<Instant> {
+        let attached = self.epochs.iter().filter(|epoch| !epoch.is_detached);
+        attached
+            .filter(|epoch| epoch.engine.get_expectation(link_index) == Some(Expectation::Reply))
+            .filter_map(|epoch| epoch.repetitions.get_awaited_time(link_index))
+            .min()
+    }
+
+    /// Returns when the next copy of a frame is due.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let attached = self.epochs.iter().filter(|epoch| !epoch.is_detached);
+        attached
+            .filter_map(|epoch| epoch.repetitions.poll_timeout())
+            .min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        for epoch in self.iterate_attached() {
+            (epoch.repetitions).handle_timeout(now, |index| epoch.engine.repeat_message(index));
+        }
+    }
+
+    pub fn repeat_awaited_messages(&mut self, now: Instant, link_index: usize) {
         for epoch in self.iterate_attached() {
             if epoch.engine.get_expectation(link_index).is_some() {
                 epoch.engine.repeat_message(link_index);
+                epoch.repetitions.record_request(now, link_index);
             }
         }
     }
@@ -220,7 +241,12 @@ impl OpenEpochs {
     }
 
     /// Returns the next frame for a link.
-    pub fn poll_frame(&mut self, now: Instant, link_index: usize) -> Option<EpochFrame> {
+    pub fn poll_frame(
+        &mut self,
+        now: Instant,
+        link_index: usize,
+        is_link_slow: bool,
+    ) -> Option<EpochFrame> {
         if let Some(position) =
             (self.unsent_declines.iter()).position(|(index, _)| *index == link_index)
         {
@@ -234,6 +260,8 @@ impl OpenEpochs {
         let (index, message) = (self.epochs.iter_mut().enumerate())
             .filter(|(_, epoch)| !epoch.is_detached)
             .find_map(|(index, epoch)| Some((index, epoch.engine.poll_message(link_index)?)))?;
+        let is_copy =
+            (self.epochs[index].repetitions).record_send(now, link_index, &message, is_link_slow);
         let epoch = &self.epochs[index];
         let is_announced = match message {
             GatherMessage::State(_) => !epoch.engine.has_peer_joined(link_index),
@@ -244,7 +272,7 @@ impl OpenEpochs {
         let confirmation = get_result_id(epoch).and_then(|id| self.find_confirmation(id));
         Some(EpochFrame {
             id: epoch.id,
-            announcement: is_announced.then(|| Announcement {
+            announcement: (is_announced && !is_copy).then(|| Announcement {
                 age: now - epoch.started_at,
                 max_age: now - epoch.earliest_started_at,
                 ..epoch.announcement.clone()

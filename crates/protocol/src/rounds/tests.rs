@@ -107,6 +107,7 @@ impl Site {
             latency_ms: 400,
             base_period: PERIOD.into(),
             suspects_loss: false,
+            tolerated_stall: Default::default(),
             held_commands: Default::default(),
             basis: Basis::Lease(lease),
         };
@@ -306,19 +307,24 @@ fn encode_later_offer(site: &Site, base_level: Level, lane_count: usize) -> Vec<
 fn site_forwards_a_field_and_masks_lanes_of_a_later_level() {
     let mut site = Site::start();
     site.now += PERIOD;
-    site.rounds.epochs.clear();
+    site.rounds.epochs.retain(|_| false);
     let bytes = encode_later_offer(&site, Level::FIRST, MAX_LANE_COUNT);
     let Ok(Frame::Epoch(offer)) = Frame::decode(&mut &bytes[..]) else {
         panic!("the offer is no epoch frame");
     };
     assert!(site.receive_announcement(offer.id, offer.announcement.clone().unwrap()));
-    let forwarded = site.rounds.epochs.poll_frame(site.now, 0).unwrap();
+    let forwarded = site.rounds.epochs.poll_frame(site.now, 0, false).unwrap();
     let announcement = forwarded.announcement.unwrap();
     assert_eq!(announcement.statement.get_extension(), b"further field");
     assert!(announcement.is_valid(offer.id, &site.parameters));
 
     site.rounds.epochs.handle_frame(0, &offer, false);
-    let report = site.rounds.epochs.poll_frame(site.now, 0).unwrap().message;
+    let report = site
+        .rounds
+        .epochs
+        .poll_frame(site.now, 0, false)
+        .unwrap()
+        .message;
     let GatherMessage::State(LinkState {
         seed,
         role: Role::Child(sum),
@@ -379,4 +385,17 @@ fn restarted_gateway_adds_the_whole_command_under_its_first_regular_lease() {
     command.handle_lease(now, origin, lease, None);
     let powers = command.compute_missing_powers(now + PERIOD, [COMMAND; 2], None, true);
     assert_eq!(powers, [COMMAND; 2]);
+}
+
+#[test]
+fn epoch_of_the_leased_result_outlasts_any_number_of_unfinished_ones() {
+    let mut site = Site::start();
+    let (counted_id, _) = site.build_announcement(GATEWAY, 7, 1);
+    site.rounds.epochs.confirm(counted_id);
+    for sequence in 3..200 {
+        site.now += PERIOD;
+        let (id, announcement) = site.build_announcement(GATEWAY, 7, sequence);
+        assert!(site.receive_announcement(id, announcement));
+    }
+    assert!(site.rounds.epochs.find_mut(counted_id).is_some());
 }

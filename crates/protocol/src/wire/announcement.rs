@@ -112,6 +112,8 @@ pub struct Statement {
     /// Whether a neighbor of the initiator has just fallen silent, so that many other sites may have. Only a gateway's
     /// counts.
     pub suspects_loss: bool,
+    /// Extends the least timeout of every link, because much of the fleet stalls for this long. Only a gateway's counts.
+    pub tolerated_stall: Milliseconds,
     /// The measured duration of an epoch.
     pub duration_ms: u16,
     /// That duration, as far as it shows how long an announcement travels.
@@ -181,6 +183,9 @@ impl Statement {
 impl fmt::Display for Statement {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "latency {} ms", self.latency_ms)?;
+        if self.tolerated_stall.0 > 0 {
+            write!(formatter, ", stalls of {} ms", self.tolerated_stall.0)?;
+        }
         let Some(AnnouncedLease { result, times, .. }) = self.get_lease() else {
             return Ok(());
         };

@@ -45,8 +45,6 @@ pub enum Expectation {
     ChildSum,
     /// A message that the peer can send at once.
     Reply,
-    /// The acknowledgement of this node's sum, whose loss would delay every ancestor.
-    SumAcknowledgement,
 }
 
 /// The state of a node's links. Bit `i` of a set stands for link `i`.
@@ -188,13 +186,7 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
     }
 
     pub fn get_expectation(&self, link_index: usize) -> Option<Expectation> {
-        let is_reporting = self.parent == Some(link_index) && self.sum.is_some();
-        let expectation = self.links[link_index].get_expectation()?;
-        Some(if is_reporting {
-            Expectation::SumAcknowledgement
-        } else {
-            expectation
-        })
+        self.links[link_index].get_expectation()
     }
 
     pub fn has_offered(&self, link_index: usize) -> bool {

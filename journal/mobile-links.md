@@ -1,0 +1,54 @@
+# Epochs on mobile links
+
+## Problem
+
+With round trips of 200 ms, 100 ms of jitter and 5% loss, the `mobile` workload had a p99 response of 13.3 s at 1,000 simulated sites (seed 7301, `df7d0591`).
+
+## Where the time went
+
+A datagram takes 0.125 s per hop, and an announcement reaches the last of 1,000 sites after about 0.65 s. The times are those of a single crash, in seconds.
+
+| Step | Limit | Before | Now |
+|---|---|---|---|
+| The next epoch reaches the dead site's neighbors | 0 with heartbeats; half a period | 0.35 | 0.25 |
+| Their links time out | 0.3 for one reply, 0.6 with a retry | 1.15 | 0.85 |
+| The sums reach the initiator | 0.65 | About 1.1 | About 0.7 |
+| The switch starts at all sites | 0.65 | 1.26 | 0.76 |
+| **The survivors can act after** | **1.6 to 2.2** | **3.9** | **2.6** |
+| A cut-off site's lease ends, for which they wait | 2 | 3.6 to 4.0 | 2.4 |
+
+The dead site's inverter reverts after 2 s, so each crash of a balancing site kept the power outside for 2 s. Three causes:
+
+1. **One retransmission timer per link served all epochs.** Each new frame or new kind of wait restarted it, and with three or four overlapping epochs that
+   postponed most retransmissions. This, and not the losses themselves, made an epoch take 2.0 s, and 2.6 s at a period of 500 ms.
+2. **The lease's times followed the duration of an epoch,** which waits for the slowest frame. An announcement does not.
+3. **The period stretched** to 0.7 s and changed with every epoch, which moved the instants at which sites renew their timers.
+
+## Options
+
+Each row is one run with 1,000 sites. The first table is the workload, and the rows add to each other.
+
+| Change | Epoch, median (s) | Outside per setpoint, p50 / p90 / p99 (s) | Median site (kB/s) |
+|---|---|---|---|
+| Before | 2.27 | 1.00 / 6.6 / 11.8 | 6.1 |
+| Times from the flood, a period of 500 ms, requests 45 ms apart | 2.55 | 0.67 / 3.7 / 9.4 | 9.4 |
+| A deadline per epoch and link, one copy of each offer and two of each sum | 1.67 | 0.66 / 2.7 / 5.0 | 12.7 |
+
+The second is 20 s with four mass kills, all with the deadline.
+
+| Redundancy | Epoch, median (s) | Median site (kB/s) |
+|---|---|---|
+| One copy of an offer, two of a sum | 1.65 | 11.4 |
+| One copy of each | 1.66 | 10.4 |
+| No copy of an offer, one of a sum | 1.80 | 10.5 |
+| The first row, with pruned announcements | 1.67 | 10.1 |
+
+I had expected redundancy to be the main gain. It is 0.15 s, and free, because it spares as many requests. Pruning delays the sum after a mass kill by about 0.1 s.
+In use are one copy of each frame, pruning on slow links too, and a single first request while the peer is heard. With 300 sites and flapping links that took the
+traffic from 12.4 to 7.6 kB/s, against 6.8 before, and the epoch from 1.43 to 1.56 s.
+
+| Reasoned and not built | Why |
+|---|---|
+| Seeds that the previous epoch has exchanged, so that no node waits for an offer | It saves 0.25 s of a calm epoch. An epoch that meets a fault waits for the timeout anyway |
+| A lease of 2 s | A successor's renewal needs a period, a margin of 0.9 s and a flood: 2.3 s |
+| Masks shared with the initiator, so that any subset has a sum and nobody waits for a straggler | The initiator needs the list of counted sites, and a gateway that is also a neighbor would learn an offer |
