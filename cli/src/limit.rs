@@ -62,7 +62,7 @@ impl Arguments {
     fn build_limit(&self, power: Power, statuses: &[Status]) -> Result<Limit> {
         let mut ends_at = self.until;
         if let Some(duration) = self.duration {
-            let dated = statuses.iter().filter(|status| status.has_fleet_time);
+            let dated = statuses.iter().filter(|status| status.clocks.is_anchored);
             let now = dated.map(|status| FleetTime(status.fleet_time_ms)).max();
             let start = (self.from.or(now))
                 .context("--for needs the fleet time, which no gateway has; use --until")?;

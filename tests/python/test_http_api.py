@@ -130,10 +130,8 @@ def test_independently_signed_commands_are_delivered(tmp_path: Path) -> None:
         fleet.wait_for_power(0)
         status = fleet.fetch_status()
         assert status["stop"]["operator_key"] == public_key.hex()
-        assert status["has_fleet_time"]
-        sequence = max(
-            status["highest_sequence"] + 1000, status["fleet_time_ms"] * 1000
-        )
+        ticket = status["ticket"]
+        sequence = max(ticket["highest_rank"] + 1, ticket["mesh_time_ms"] * 1000)
         stop_ids = [held_stop["id"] for held_stop in status["stops"]]
         fleet.fetch_path(
             "/v1/stop/release",
@@ -141,6 +139,30 @@ def test_independently_signed_commands_are_delivered(tmp_path: Path) -> None:
         )
         status = fleet.fetch_status()
         assert (status["stop"], status["stops"]) == (None, [])
+
+        # The first setpoint was signed in fleet time, as for release 0.3.0.
+        ticket = status["ticket"]
+        setpoint["sequence"] = max(sequence + 1, ticket["mesh_time_ms"] * 1000)
+        setpoint["issued_at_ms"] = ticket["mesh_time_ms"]
+        fleet.fetch_path(
+            "/v1/setpoints", sign_command(key, "setpoint", status["fleet_id"], setpoint)
+        )
+        status = fleet.fetch_status()
+        anchor = {
+            "mesh_time_ms": status["ticket"]["mesh_time_ms"],
+            "fleet_time_ms": status["fleet_time_ms"] - 3_600_000,
+        }
+        fleet.fetch_path(
+            "/v1/time", sign_command(key, "time", status["fleet_id"], anchor)
+        )
+        wait_until(
+            "an alarm shows that the fleet time is an hour slow",
+            lambda: "clocks are 3600 s ahead" in str(fleet.fetch_status()["alarms"]),
+        )
+        fleet.wait_for_power(power_w)
+        fleet.run_command("fleet set-time")
+        assert abs(fleet.fetch_status()["clocks"]["agreed_error_ms"]) < 1000
+        assert fleet.fetch_status()["commanded_w"] == power_w
         fleet_id, ends_at_ms = status["fleet_id"], status["fleet_time_ms"] + 3_600_000
         fleet.fetch_path(
             "/v1/limits", sign_limit(key, fleet_id, 1, 200_000, ends_at_ms)

@@ -9,6 +9,7 @@ mod rejoin;
 mod restart;
 mod retire;
 mod retire_gateway;
+mod set_time;
 
 use anyhow::Context;
 use nexbridge_fleet::FleetDirectory;
@@ -38,6 +39,8 @@ enum Command {
     Versions(nexbridged::gateway::ConnectionArguments),
     /// Raise the protocol level, after which no node can go back to a release without it
     Activate(levels::ActivateArguments),
+    /// Set the fleet time to this machine's clock, for the intervals that have not ended
+    SetTime(set_time::Arguments),
     #[command(flatten)]
     Change(change::Command),
     /// Remove a gateway, or a site once it has settled its last interval, and relink its neighbors
@@ -62,6 +65,7 @@ impl DirectoryArgument {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.command {
         Command::Check(arguments) => return check::run(arguments),
+        Command::SetTime(arguments) => set_time::run(arguments)?,
         Command::Init(arguments) => init::run(arguments)?,
         Command::Host(command) => host::run(command)?,
         Command::Restart(arguments) => restart::restart_nodes(arguments)?,

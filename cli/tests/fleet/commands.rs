@@ -182,10 +182,7 @@ fn every_command_gets_a_true_answer_and_the_history_outlasts_a_restart() {
         .env("USER", "=alice")
         .stdout(File::create("/dev/full").unwrap());
     let mut holder = command.spawn().unwrap();
-    let sequence = fleet.wait_for_power(3_000_000).highest_sequence;
-    fleet.wait_for_status("the hold outlasts its failed output", |status| {
-        status.highest_sequence > sequence
-    });
+    fleet.wait_for_renewal(3_000_000);
     fleet.run("setpoint 2MW --once");
     assert_eq!(holder.wait().unwrap().code(), Some(1));
 

@@ -4,7 +4,7 @@ use crate::harness::{TestFleet, assert_contains, wait_until};
 use nexbridge_api::{OutageList, Refusal, RefusalCode, SetpointRequest};
 use nexbridge_fleet::host::HostPlan;
 use nexbridge_fleet::{read_manifest, read_secret_key};
-use nexbridge_types::{FleetTime, Power, Setpoint, Signed};
+use nexbridge_types::{Power, Setpoint, Signed};
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
@@ -40,22 +40,20 @@ fn post_setpoint(fleet: &TestFleet, body: &str) -> Result<(), (u16, RefusalCode)
     }
 }
 
-/// Returns a request for 1 MW that is issued now.
-fn sign_setpoint(fleet: &TestFleet, sequence: u64) -> String {
+/// Returns a request for 1 MW in fleet time, which is issued now and was given `age_ms` ago.
+fn sign_setpoint(fleet: &TestFleet, age_ms: u64) -> String {
     let directory = fleet.get_directory();
     let parameters = read_manifest(&directory.get_manifest_path())
         .unwrap()
         .value
         .parameters;
+    let status =
+        fleet.wait_for_status("a gateway holds the command", |status| status.holds_command);
     let setpoint = Setpoint {
         fleet_id: parameters.fleet_id,
-        sequence,
+        sequence: status.fleet_time_ms * 1000 - age_ms * 1000,
         power: Power(1_000_000),
-        issued_at: FleetTime(
-            fleet
-                .wait_for_status("a gateway answers", |_| true)
-                .fleet_time_ms,
-        ),
+        issued_at_ms: status.fleet_time_ms,
         lifetime_ms: 30_000,
         gateways: parameters.gateways,
         operator_key: parameters.operator_keys[0],
@@ -69,7 +67,7 @@ fn setpoint_is_refused_when_altered_or_replayed_after_a_restart() {
     let fleet = TestFleet::create(5, "--gateways 1");
     fleet.run("fleet up");
     let events = open_request(&fleet, "GET /v1/events", "localhost", "");
-    let request = sign_setpoint(&fleet, 7);
+    let request = sign_setpoint(&fleet, 0);
     let altered = request.replace("\"power_w\":1000000", "\"power_w\":2000000");
     assert_eq!(
         post_setpoint(&fleet, &altered),
@@ -84,25 +82,27 @@ fn setpoint_is_refused_when_altered_or_replayed_after_a_restart() {
     let mut lines = BufReader::new(events).lines().take(1_000);
     assert!(lines.any(|line| line.unwrap().contains("\"kind\":\"setpoint_changed\"")));
 
-    let watermark_path = fleet.get_path("fleet/data/g0/sequence.json");
-    wait_until("the watermark is stored", || watermark_path.exists());
+    let state_path = fleet.get_path("fleet/data/g0/commands.json");
+    wait_until("the rank is stored", || state_path.exists());
     fleet.run("fleet down");
     fleet.run("fleet up");
-    for stale_request in [&request, &sign_setpoint(&fleet, 7)] {
-        assert_eq!(
-            post_setpoint(&fleet, stale_request),
-            Err((409, RefusalCode::StaleSequence))
-        );
-    }
+    assert_eq!(
+        post_setpoint(&fleet, &sign_setpoint(&fleet, 600_000)),
+        Err((409, RefusalCode::StaleSequence))
+    );
+    assert_eq!(
+        post_setpoint(&fleet, &request),
+        Err((409, RefusalCode::StaleTime))
+    );
 
     fleet.run("fleet down");
-    fs::remove_file(watermark_path).unwrap();
+    fs::remove_file(state_path).unwrap();
     fleet.run("fleet up");
     assert_eq!(
         post_setpoint(&fleet, &request),
         Err((409, RefusalCode::StaleTime))
     );
-    assert_eq!(post_setpoint(&fleet, &sign_setpoint(&fleet, 8)), Ok(()));
+    assert_eq!(post_setpoint(&fleet, &sign_setpoint(&fleet, 0)), Ok(()));
     fleet.wait_for_power(1_000_000);
 
     let fetch_path =

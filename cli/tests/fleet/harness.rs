@@ -157,6 +157,18 @@ impl TestFleet {
         })
     }
 
+    /// Waits until the fleet delivers `expected_w`, and a renewal has then postponed the end of that setpoint.
+    pub fn wait_for_renewal(&self, expected_w: i64) {
+        let get_end_ms = |status: &Status| {
+            let setpoint = status.setpoint.as_ref()?;
+            Some(status.ticket?.mesh_time_ms + setpoint.expires_in_ms)
+        };
+        let end_ms = get_end_ms(&self.wait_for_power(expected_w)).expect("a setpoint is in force");
+        self.wait_for_status("the client renews the setpoint", |status| {
+            status.commanded_w == expected_w && get_end_ms(status) > Some(end_ms + 1_000)
+        });
+    }
+
     /// Removes a process from the supervisor's plan, and waits until it has exited.
     pub fn stop_process(&self, name: &str) {
         let mut plan = HostPlan::load(&self.get_directory()).unwrap();

@@ -15,10 +15,7 @@ fn setpoint_is_streamed_renewed_superseded_and_expires() {
         writeln!(input, "{line}").unwrap();
         fleet.wait_for_power(expected_w);
     }
-    let sequence = fleet.wait_for_power(-500_000).highest_sequence;
-    fleet.wait_for_status("the client renews the setpoint", |status| {
-        status.highest_sequence > sequence && status.commanded_w == -500_000
-    });
+    fleet.wait_for_renewal(-500_000);
 
     let output = fleet.run("setpoint 20MW --once");
     assert_contains(&output, &["20 MW, expires 20", "acknowledged by g"]);

@@ -9,18 +9,20 @@ pub mod quantity;
 pub mod releases;
 pub mod settlement;
 mod stop;
+mod time;
 
 pub use error_response::ErrorResponse;
 pub use host::is_loopback_host;
 pub use limit::{
     ActiveLimit, LimitId, LimitKind, LimitReleaseRequest, LimitRequest, LimitState, LimitTerms,
 };
-pub use nexbridge_commands::{Acknowledgement, Refusal, RefusalCode};
+pub use nexbridge_commands::{Acknowledgement, Refusal, RefusalCode, Ticket};
 pub use stop::{ActiveStop, ReleaseRequest, StopId, StopRequest};
+pub use time::{AnchorRequest, ClockStatus};
 
 use ed25519_dalek::Signature;
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::{FleetTime, GatewaySet, Power, Setpoint, Signed};
+use nexbridge_types::{GatewaySet, Power, Setpoint, Signed};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -32,11 +34,11 @@ pub struct SetpointRequest {
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
     pub fleet_id: [u8; 16],
-    /// The fleet time in microseconds. Must exceed the sequence of every earlier setpoint.
+    /// When the command was given, in microseconds of the clock of `issued_at_ms`. The highest one wins.
     pub sequence: u64,
     /// The fleet's total power. Positive is discharge.
     pub power_w: i64,
-    /// The fleet time of signing.
+    /// The time of signing: the mesh time of a ticket, or the fleet time.
     pub issued_at_ms: u64,
     /// Validity from `issued_at_ms`, at most 30,000.
     pub lifetime_ms: u32,
@@ -46,7 +48,7 @@ pub struct SetpointRequest {
     /// Whether the operator has chosen a subset of the manifest's gateways. It is not signed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub overrides_gateways: bool,
-    /// When a delayed command was given, for `highest_sequence_time_ms`. It is not signed.
+    /// Has no effect.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub given_at_ms: Option<u64>,
     /// The signer's Ed25519 public key, in hexadecimal.
@@ -65,7 +67,7 @@ impl From<&Signed<Setpoint>> for SetpointRequest {
             fleet_id: value.fleet_id,
             sequence: value.sequence,
             power_w: value.power.0,
-            issued_at_ms: value.issued_at.0,
+            issued_at_ms: value.issued_at_ms,
             lifetime_ms: value.lifetime_ms,
             gateway_mask: value.gateways.0,
             overrides_gateways: false,
@@ -83,7 +85,7 @@ impl From<SetpointRequest> for Signed<Setpoint> {
                 fleet_id: request.fleet_id,
                 sequence: request.sequence,
                 power: Power(request.power_w),
-                issued_at: FleetTime(request.issued_at_ms),
+                issued_at_ms: request.issued_at_ms,
                 lifetime_ms: request.lifetime_ms,
                 gateways: GatewaySet(request.gateway_mask),
                 operator_key: SignerKey(request.operator_key),
@@ -120,6 +122,9 @@ pub enum BalancingState {
 pub struct ActiveSetpoint {
     /// That of its request.
     pub sequence: u64,
+    /// When its command was given, in microseconds of mesh time.
+    #[serde(default)]
+    pub rank: u64,
     /// The remaining lifetime.
     pub expires_in_ms: u64,
     /// The gateways of its `gateway_mask`, such as `g0`.
@@ -229,8 +234,14 @@ pub struct Status {
     pub protocol_level: u8,
     /// Hexadecimal.
     pub fleet_id: String,
-    /// The gateway's fleet time.
+    /// The gateway's fleet time, which is UTC.
     pub fleet_time_ms: u64,
+    /// Where the fleet time comes from.
+    #[serde(default)]
+    pub clocks: ClockStatus,
+    /// Null for about a second after a reboot.
+    #[serde(default)]
+    pub ticket: Option<Ticket>,
     /// The revision of the manifest in use.
     pub manifest_revision: u64,
     /// The gateways of the manifest. Bit `i` is gateway `g<i>`.
@@ -248,9 +259,6 @@ pub struct Status {
     pub holds_command: bool,
     /// The most severe first.
     pub alarms: Vec<Alarm>,
-    /// False after a reboot, until the gateway reaches a gateway majority or most sites. It then takes no release.
-    #[serde(default)]
-    pub has_fleet_time: bool,
     /// The newest stop in force. Null unless the fleet is stopped.
     pub stop: Option<ActiveStop>,
     /// The stops that a release must name, oldest first.
@@ -261,10 +269,8 @@ pub struct Status {
     pub limits: Vec<ActiveLimit>,
     /// Null without an unexpired setpoint.
     pub setpoint: Option<ActiveSetpoint>,
-    /// The highest sequence that the gateway has seen, expired or not.
+    /// The fleet time in microseconds that the sequence of a new command must exceed.
     pub highest_sequence: u64,
-    /// When its command was given, if the gateway has seen that since its start.
-    pub highest_sequence_time_ms: Option<u64>,
     /// The unclamped command, or 0 without an unexpired setpoint.
     pub commanded_w: i64,
     /// Summed metered power of the reachable sites.
@@ -345,16 +351,14 @@ impl Status {
             let recency = (status.age_s).map(|age_s| std::cmp::Reverse((age_s * 1e3) as u64));
             (status.holds_command, status.is_fresh, site_count, recency)
         })?;
-        let get_sequence = |status: &Self| Some(status.setpoint.as_ref()?.sequence);
+        let get_rank = |status: &Self| Some(status.setpoint.as_ref()?.rank);
         let newest = (statuses.iter())
-            .filter(|status| !best.holds_command && get_sequence(status) > get_sequence(best))
-            .max_by_key(|status| get_sequence(status));
+            .filter(|status| !best.holds_command && get_rank(status) > get_rank(best))
+            .max_by_key(|status| get_rank(status));
         let mut status = best.clone();
         if let Some(newest) = newest.filter(|_| best.stop.is_none()) {
             status.setpoint.clone_from(&newest.setpoint);
-            (status.highest_sequence, status.highest_sequence_time_ms) =
-                (best.highest_sequence, best.highest_sequence_time_ms)
-                    .max((newest.highest_sequence, newest.highest_sequence_time_ms));
+            status.highest_sequence = best.highest_sequence.max(newest.highest_sequence);
             status.commanded_w = newest.commanded_w;
             status.shortfall_w =
                 (best.delivered_w).map(|power_w| newest.commanded_w.saturating_sub(power_w));

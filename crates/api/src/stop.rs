@@ -78,8 +78,7 @@ pub struct ReleaseRequest {
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
     pub fleet_id: [u8; 16],
-    /// Setpoints with a lower sequence stay void. It is the fleet time in microseconds from a status with
-    /// `has_fleet_time`, and at least 1,000 above its `highest_sequence`.
+    /// Setpoints with a lower rank stay void. It is a ticket's `mesh_time_ms` times 1,000, and above its `highest_rank`.
     pub sequence: u64,
     /// The stops that it ends, from the status's `stops`. At most 256.
     pub stop_ids: Vec<StopId>,

@@ -1,35 +1,47 @@
-//! What the gateways' recent replies say about the fleet's clock and gateways. It has no I/O.
+//! What the gateways' recent replies say about the mesh time, the ranks and the gateways. It has no I/O.
 
-use nexbridge_types::{GatewaySet, Instant};
+use nexbridge_api::Ticket;
+use nexbridge_types::{GatewaySet, Instant, MeshTime};
+use std::cmp::Reverse;
+use std::ops::Range;
 use std::time::Duration;
 
 /// Covers three renewals of a hold, each of which brings new reports.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(10);
 
-/// A gateway read its clock at some time between `sent_at` and `received_at`.
+/// A gateway issued `ticket` at some time between `sent_at` and `received_at`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct ClockSample {
-    pub fleet_time_ms: u64,
+    pub ticket: Ticket,
     pub sent_at: Instant,
     pub received_at: Instant,
 }
 
 impl ClockSample {
-    /// The largest error of `estimate_time_us`.
+    pub fn new(ticket: Ticket, exchange: &Range<Instant>) -> Self {
+        Self {
+            ticket,
+            sent_at: exchange.start,
+            received_at: exchange.end,
+        }
+    }
+
+    /// The largest error of `compute_min_rank`.
     pub fn get_uncertainty(self) -> Duration {
-        (self.received_at - self.sent_at) / 2
+        self.received_at - self.sent_at
     }
 
-    /// Returns the fleet time in microseconds at `time`, which may precede the sample.
-    pub fn estimate_time_us(self, time: Instant) -> u64 {
-        let read_at = self.sent_at + self.get_uncertainty();
-        (self.fleet_time_ms.saturating_mul(1000))
-            .saturating_add_signed(time.0 as i64 - read_at.0 as i64)
+    pub fn get_time(self) -> MeshTime {
+        MeshTime(self.ticket.mesh_time_ms)
     }
 
-    /// The fleet time at `time` is at least this many microseconds.
-    pub fn compute_min_time_us(self, time: Instant) -> u64 {
-        self.estimate_time_us(time - self.get_uncertainty())
+    pub fn is_in_era(self, rank: u64) -> bool {
+        MeshTime::from_rank(rank).get_era() == self.get_time().get_era()
+    }
+
+    /// The mesh time at `time`, which may precede the sample, is at least this many microseconds.
+    pub fn compute_min_rank(self, time: Instant) -> u64 {
+        (self.get_time().to_rank()).saturating_add_signed(time.0 as i64 - self.received_at.0 as i64)
     }
 }
 
@@ -90,11 +102,23 @@ impl GatewayReports {
         self.iterate_recent(now).any(|report| report.holds_command)
     }
 
-    /// Returns the most precise recent sample. A gateway outside the majority may have only its wall clock.
+    /// Returns the most precise recent sample of the majority, or else of the latest era.
     pub fn find_clock(&self, now: Instant) -> Option<ClockSample> {
-        let report = (self.iterate_recent(now))
-            .min_by_key(|report| (!report.holds_command, report.clock.get_uncertainty()));
+        let report = self.iterate_recent(now).max_by_key(|report| {
+            let era = report.clock.get_time().get_era();
+            (
+                report.holds_command,
+                era,
+                Reverse(report.clock.get_uncertainty()),
+            )
+        });
         Some(report?.clock)
+    }
+
+    /// Returns the highest rank below `limit` that a gateway has reported.
+    pub fn find_highest_rank(&self, now: Instant, limit: u64) -> Option<u64> {
+        let ranks = (self.iterate_recent(now)).map(|report| report.clock.ticket.highest_rank);
+        ranks.filter(|rank| *rank < limit).max()
     }
 }
 
@@ -102,11 +126,14 @@ impl GatewayReports {
 mod tests {
     use super::*;
 
-    /// The fleet time equals the local clock, and the gateway reads it as the request is sent.
+    /// The mesh time equals the local clock, and the gateway reads it as the request is sent.
     fn build_report(sent_at_ms: u64, round_trip_ms: u64, holds_command: bool) -> GatewayReport {
         GatewayReport {
             clock: ClockSample {
-                fleet_time_ms: sent_at_ms,
+                ticket: Ticket {
+                    mesh_time_ms: sent_at_ms,
+                    highest_rank: 0,
+                },
                 sent_at: Instant(sent_at_ms * 1000),
                 received_at: Instant((sent_at_ms + round_trip_ms) * 1000),
             },
@@ -119,15 +146,15 @@ mod tests {
     fn late_replies_and_minority_clocks_do_not_shift_the_estimate_and_samples_expire() {
         let mut reports = GatewayReports::new(4, GatewaySet(0b1111));
         let mut isolated = build_report(3_000, 0, false);
-        isolated.clock.fleet_time_ms += 60_000;
+        isolated.clock.ticket.mesh_time_ms += 60_000;
         reports.insert_report(0, build_report(1_000, 2, true));
         reports.insert_report(1, build_report(1_000, 2_200, true));
         reports.insert_report(2, build_report(1_000, 2_200, true));
         reports.insert_report(3, isolated);
         let now = Instant(5_000_000);
         assert_eq!(
-            reports.find_clock(now).unwrap().estimate_time_us(now),
-            4_999_000
+            reports.find_clock(now).unwrap().compute_min_rank(now),
+            4_998_000
         );
         assert!(reports.find_clock(Instant(13_000_001)).is_none());
     }

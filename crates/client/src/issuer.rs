@@ -1,34 +1,34 @@
-//! Numbers, dates and signs an operator's commands. It has no I/O, and keeps no file.
+//! Ranks and signs an operator's commands. It has no I/O, and keeps no file.
 //!
-//! A sequence is the fleet time in microseconds at which the command was given, so commands have the
+//! A rank is the mesh time in microseconds at which the command was given, so commands have the
 //! same order for all clients, whatever their clocks and however late they reach a gateway.
 
 use super::ClientError;
 use super::gateway_reports::{ClockSample, GatewayReport, GatewayReports};
 use super::receipt::OperatorKeys;
 use nexbridge_api::{
-    Acknowledgement, Refusal, RefusalCode, ReleaseRequest, SetpointRequest, Status, StopRequest,
+    Acknowledgement, AnchorRequest, Refusal, RefusalCode, ReleaseRequest, SetpointRequest, Status,
+    StopRequest, Ticket,
 };
-use nexbridge_commands::StopOrder;
-use nexbridge_commands::{CONCURRENCY_WINDOW_MS, SEQUENCE_STRIDE, compute_max_sequence};
-use nexbridge_commands::{OrderId, Release};
+use nexbridge_commands::{AnchorOrder, CONCURRENCY_WINDOW_MS, OrderId, Release, StopOrder};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{
-    FleetParameters, FleetTime, GatewaySet, Instant, Power, SecretKey, Setpoint, Signed,
+    FleetParameters, FleetTime, GatewaySet, Instant, MeshTime, Power, SecretKey, Setpoint, Signed,
 };
 use std::ops::Range;
 
-/// Each correction multiplies the stride by this, which outruns clients that keep issuing commands.
-const STRIDE_GROWTH: u64 = 8;
-/// Keeps a step near 1 s of fleet time, which the gateways accept.
-const MAX_STRIDE_EXPONENT: u32 = 3;
-pub(super) const CONCURRENCY_WINDOW_US: u64 = CONCURRENCY_WINDOW_MS * 1000;
-
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Command {
-    Setpoint { power: Power, expires_at: Instant },
+    Setpoint {
+        power: Power,
+        expires_at: Instant,
+    },
     Stop,
     Release,
+    /// `fleet_time` is the UTC at which the command was given.
+    SetTime {
+        fleet_time: FleetTime,
+    },
 }
 
 #[derive(Clone)]
@@ -37,16 +37,15 @@ pub(super) struct SignedRequest {
     pub body: Vec<u8>,
     pub sequence: u64,
     pub gateways: GatewaySet,
-    /// By then, the fleet's clock has reached a setpoint's `issued_at_ms`.
+    /// By then, the mesh time has reached a setpoint's `issued_at_ms`.
     pub issued_by: Instant,
 }
 
 /// What another attempt needs in order to overcome a refusal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Correction {
-    RaiseSequence,
-    /// The sequence is too far ahead of the fleet's clock.
-    ResetSequence,
+    /// A rank of the current era above this one.
+    Outrank(u64),
     WaitForRate,
     /// The issuer has corrected its clock or its gateways.
     SignAgain,
@@ -61,28 +60,11 @@ pub(super) struct Issuer {
     /// The operator's choice in place of the manifest's gateways.
     pub named_gateways: Option<GatewaySet>,
     /// Of this client's newest command.
-    own_sequence: u64,
-    /// The highest that gateways have reported.
-    reported_sequence: u64,
-    /// When the command with that sequence was given.
-    reported_given_at_us: Option<u64>,
+    own_rank: u64,
     /// The number of commands that this client has issued. Renewals do not count.
     pub command_count: u64,
     /// The holds of the commands with a lower number have ended.
     pub oldest_held_command: u64,
-}
-
-/// Returns the lowest sequence of a command that follows the one with `sequence`. It loses to every other such
-/// command, so it overrides none that the client has not heard of.
-pub(super) fn compute_next_sequence(sequence: u64) -> u64 {
-    sequence.saturating_add(SEQUENCE_STRIDE)
-}
-
-/// Returns a sequence above `sequence`, for a command that has lost against others `loss_count` times.
-pub(super) fn advance_sequence(sequence: u64, loss_count: u32, random_number: u64) -> u64 {
-    let stride = SEQUENCE_STRIDE * STRIDE_GROWTH.pow(loss_count.min(MAX_STRIDE_EXPONENT));
-    // The random part separates two clients that correct at the same time.
-    sequence.saturating_add(stride + random_number % stride)
 }
 
 impl Issuer {
@@ -94,9 +76,7 @@ impl Issuer {
             reports: GatewayReports::new(gateway_count, parameters.gateways),
             operator_keys: OperatorKeys::default(),
             named_gateways: None,
-            own_sequence: 0,
-            reported_sequence: 0,
-            reported_given_at_us: None,
+            own_rank: 0,
             command_count: 0,
             oldest_held_command: 0,
         }
@@ -107,59 +87,47 @@ impl Issuer {
         GatewaySet(members.0 & self.named_gateways.unwrap_or(members).0)
     }
 
-    /// Returns the lowest sequence that follows this client's own commands.
-    pub fn get_min_sequence(&self) -> u64 {
-        compute_next_sequence(self.own_sequence)
-    }
-
-    /// Of this client's commands and those that gateways have reported.
-    pub fn get_highest_sequence(&self) -> u64 {
-        self.own_sequence.max(self.reported_sequence)
-    }
-
-    /// Whether the gateways have a command that is newer than one that was given at `given_at_us`.
-    pub fn is_superseded(&self, given_at_us: u64) -> bool {
-        self.reported_given_at_us >= Some(given_at_us.saturating_add(CONCURRENCY_WINDOW_US))
-    }
-
-    /// Returns the sequence of a command that was given at `given_at_us`, and is first signed much later. That
-    /// time is too low if an older command has a sequence ahead of it.
-    pub fn number_delayed_command(&self, given_at_us: u64) -> u64 {
-        if self
-            .reported_given_at_us
-            .is_some_and(|time_us| time_us < given_at_us)
-        {
-            compute_next_sequence(self.reported_sequence).max(given_at_us)
-        } else {
-            given_at_us
+    /// Returns the rank of this client's newest command, which no gateway has acknowledged, and whose last attempt had
+    /// `previous_rank`. A ticket only bounds `given_at` from below, so the command passes those that are concurrent.
+    pub fn compute_rank(
+        &self,
+        now: Instant,
+        clock: ClockSample,
+        given_at: Instant,
+        previous_rank: u64,
+        random_number: u64,
+    ) -> u64 {
+        let mut rank = clock.compute_min_rank(given_at);
+        let window_end = rank.saturating_add(MeshTime(CONCURRENCY_WINDOW_MS).to_rank());
+        if clock.is_in_era(self.own_rank) {
+            rank = rank.max(self.own_rank + u64::from(self.own_rank != previous_rank));
+        }
+        match self.reports.find_highest_rank(now, window_end) {
+            // The step clears the renewals of a client that signs fleet times, and its random part separates two clients.
+            Some(other) if other >= rank && other != previous_rank => {
+                other + MeshTime::RANKS_PER_MS + random_number % MeshTime::RANKS_PER_MS
+            }
+            _ => rank,
         }
     }
 
-    /// A sequence that is ahead of the fleet time does not tell when its command was given.
-    fn record_sequence(&mut self, sequence: u64, given_at_ms: Option<u64>, fleet_time_ms: u64) {
-        if sequence >= self.reported_sequence {
-            let numbered_at_us = Some(sequence).filter(|_| sequence / 1000 <= fleet_time_ms);
-            let given_at_us = given_at_ms.map(|time_ms| time_ms.saturating_mul(1000));
-            self.reported_sequence = sequence;
-            self.reported_given_at_us = numbered_at_us.or(given_at_us);
-        }
+    pub fn record_own_rank(&mut self, rank: u64) {
+        self.own_rank = rank;
     }
 
-    /// `given_at_ms` orders a setpoint for which neither `sequence` nor the date can.
+    /// Its times are lower bounds, so it ends no later than `expires_at`.
     pub fn sign_setpoint(
-        &mut self,
+        &self,
         now: Instant,
         clock: ClockSample,
         (power, expires_at): (Power, Instant),
-        sequence: u64,
-        given_at_ms: Option<u64>,
+        rank: u64,
     ) -> SignedRequest {
-        self.own_sequence = self.own_sequence.max(sequence);
         let setpoint = Setpoint {
             fleet_id: self.fleet_id,
-            sequence,
+            sequence: rank,
             power,
-            issued_at: FleetTime(clock.estimate_time_us(now) / 1000),
+            issued_at_ms: MeshTime::from_rank(clock.compute_min_rank(now)).0,
             lifetime_ms: (expires_at - now)
                 .as_millis()
                 .try_into()
@@ -169,13 +137,23 @@ impl Issuer {
         };
         let request = SetpointRequest {
             overrides_gateways: self.named_gateways.is_some(),
-            given_at_ms,
             ..SetpointRequest::from(&Signed::new(setpoint, &self.secret))
         };
         SignedRequest {
-            issued_by: now + clock.get_uncertainty(),
-            ..self.encode_request("v1/setpoints", sequence, &request)
+            issued_by: now,
+            ..self.encode_request("v1/setpoints", rank, &request)
         }
+    }
+
+    pub fn sign_anchor(&self, mesh_time: MeshTime, fleet_time: FleetTime) -> SignedRequest {
+        let order = AnchorOrder {
+            fleet_id: self.fleet_id,
+            mesh_time,
+            fleet_time,
+            operator_key: self.operator_key,
+        };
+        let request = AnchorRequest::from(&Signed::new(order, &self.secret));
+        self.encode_request("v1/time", mesh_time.to_rank(), &request)
     }
 
     pub fn sign_stop(&self, nonce: u64, wall_time: FleetTime) -> SignedRequest {
@@ -194,7 +172,7 @@ impl Issuer {
     }
 
     pub fn sign_release(&mut self, sequence: u64, stop_ids: Vec<OrderId>) -> SignedRequest {
-        self.own_sequence = self.own_sequence.max(sequence);
+        self.own_rank = self.own_rank.max(sequence);
         let release = Release {
             fleet_id: self.fleet_id,
             sequence,
@@ -244,20 +222,15 @@ impl Issuer {
         };
         let status = (reply.and_then(check_fleet))
             .inspect_err(|_| self.reports.handle_failure(gateway_index))?;
-        let report = GatewayReport {
-            clock: build_sample(status.fleet_time_ms, &exchange),
-            holds_command: status.holds_command,
-            manifest: (status.gateway_mask)
-                .map(|mask| (status.manifest_revision, GatewaySet(mask))),
-        };
-        self.reports.insert_report(gateway_index, report);
-        if status.holds_command {
-            self.record_sequence(
-                status.highest_sequence,
-                status.highest_sequence_time_ms,
-                status.fleet_time_ms,
-            );
-        }
+        let manifest =
+            (status.gateway_mask).map(|mask| (status.manifest_revision, GatewaySet(mask)));
+        self.record_ticket(
+            gateway_index,
+            &exchange,
+            status.ticket,
+            status.holds_command,
+            manifest,
+        );
         Ok(status)
     }
 
@@ -271,12 +244,9 @@ impl Issuer {
     ) -> Option<Correction> {
         match reply {
             Ok(acknowledgement) => {
-                let report = GatewayReport {
-                    clock: build_sample(acknowledgement.fleet_time_ms, &exchange),
-                    holds_command: acknowledgement.holds_command,
-                    manifest: None,
-                };
-                self.reports.insert_report(gateway_index, report);
+                let (ticket, holds_command) =
+                    (acknowledgement.ticket, acknowledgement.holds_command);
+                self.record_ticket(gateway_index, &exchange, ticket, holds_command, None);
                 if acknowledgement.manifest_revision > self.operator_keys.revision {
                     self.operator_keys = OperatorKeys {
                         revision: acknowledgement.manifest_revision,
@@ -284,7 +254,7 @@ impl Issuer {
                     };
                 }
             }
-            Err(ClientError::Refused(refusal)) if refusal.fleet_time_ms.is_some() => {
+            Err(ClientError::Refused(refusal)) if refusal.ticket.is_some() => {
                 return self.handle_refusal(gateway_index, exchange, request, refusal);
             }
             Err(_) => self.reports.handle_failure(gateway_index),
@@ -299,42 +269,53 @@ impl Issuer {
         request: &SignedRequest,
         refusal: &Refusal,
     ) -> Option<Correction> {
-        let (time_ms, highest_sequence) = (refusal.fleet_time_ms?, refusal.highest_sequence?);
-        let report = GatewayReport {
-            clock: build_sample(time_ms, &exchange),
-            holds_command: refusal.holds_command != Some(false),
-            manifest: (refusal.manifest_revision).zip(refusal.gateway_mask.map(GatewaySet)),
-        };
-        self.reports.insert_report(gateway_index, report);
+        let (ticket, holds_command) = (
+            **refusal.ticket.as_ref()?,
+            refusal.holds_command != Some(false),
+        );
+        let manifest = (refusal.manifest_revision).zip(refusal.gateway_mask.map(GatewaySet));
+        self.record_ticket(
+            gateway_index,
+            &exchange,
+            Some(ticket),
+            holds_command,
+            manifest,
+        );
         // The majority could refuse what satisfies a gateway that is cut off from it.
-        if !report.holds_command && self.reports.has_majority(exchange.end) {
+        if !holds_command && self.reports.has_majority(exchange.end) {
             return None;
         }
-        self.record_sequence(highest_sequence, refusal.highest_sequence_time_ms, time_ms);
         match refusal.code {
-            RefusalCode::StaleSequence => Some(Correction::RaiseSequence),
+            RefusalCode::StaleSequence => Some(Correction::Outrank(ticket.highest_rank)),
             RefusalCode::RateLimited => Some(Correction::WaitForRate),
             RefusalCode::StaleGateways if self.get_gateways() != request.gateways => {
                 Some(Correction::SignAgain)
             }
             RefusalCode::StaleTime => {
                 self.reports.discard_other_reports(gateway_index);
-                if request.sequence <= compute_max_sequence(FleetTime(time_ms), highest_sequence) {
-                    return Some(Correction::SignAgain);
-                }
-                (self.own_sequence, self.reported_sequence) = (0, highest_sequence);
-                Some(Correction::ResetSequence)
+                Some(Correction::SignAgain)
             }
             _ => None,
         }
     }
-}
 
-pub(super) fn build_sample(fleet_time_ms: u64, exchange: &Range<Instant>) -> ClockSample {
-    ClockSample {
-        fleet_time_ms,
-        sent_at: exchange.start,
-        received_at: exchange.end,
+    fn record_ticket(
+        &mut self,
+        gateway_index: usize,
+        exchange: &Range<Instant>,
+        ticket: Option<Ticket>,
+        holds_command: bool,
+        manifest: Option<(u64, GatewaySet)>,
+    ) {
+        let Some(ticket) = ticket else {
+            return self.reports.handle_failure(gateway_index);
+        };
+        let report = GatewayReport {
+            clock: ClockSample::new(ticket, exchange),
+            holds_command,
+            manifest,
+        };
+        self.reports.insert_report(gateway_index, report);
     }
 }
 
@@ -343,69 +324,35 @@ mod tests {
     use super::*;
     use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest};
 
-    /// A setpoint was given at 10 s. At 11 s, a gateway reports another one with `sequence`.
-    fn is_superseded(sequence: u64, given_at_ms: Option<u64>) -> bool {
+    /// A setpoint is given at 10 s of mesh time. Returns whether it outranks the command of `other_ms`, which a status
+    /// reports whose request and reply each take `delay_ms`.
+    fn is_outranked(other_ms: u64, delay_ms: u64) -> bool {
         let mut issuer = Issuer::new(OPERATOR_SECRET, &build_manifest(1).parameters, 1);
-        issuer.record_sequence(sequence, given_at_ms, 11_000);
-        issuer.is_superseded(10_000_000)
+        let exchange = Instant(5_000_000)..Instant(5_000_000 + 2_000 * delay_ms);
+        let ticket = Ticket {
+            mesh_time_ms: 10_000 + delay_ms,
+            highest_rank: other_ms * 1_000,
+        };
+        issuer.record_ticket(0, &exchange, Some(ticket), true, None);
+        let clock = ClockSample::new(ticket, &exchange);
+        issuer.compute_rank(exchange.end, clock, exchange.start, 0, 0) > ticket.highest_rank
     }
 
     #[test]
-    fn delayed_command_outranks_only_an_older_one_whose_sequence_is_ahead() {
-        for (given_at_ms, is_outranked) in
-            [(Some(9_000), true), (Some(10_500), false), (None, false)]
-        {
-            let mut issuer = Issuer::new(OPERATOR_SECRET, &build_manifest(1).parameters, 1);
-            issuer.record_sequence(70_000_000, given_at_ms, 15_000);
-            assert_eq!(
-                issuer.number_delayed_command(10_000_000) > 70_000_000,
-                is_outranked
-            );
-        }
+    fn setpoint_outranks_a_concurrent_command_but_no_later_one() {
+        assert!(is_outranked(9_990, 50));
+        assert!(is_outranked(10_100, 0));
+        assert!(!is_outranked(10_200, 0));
+        assert!(!is_outranked(10_500, 600));
     }
 
     /// A known issue: the reply looks the same if all of its round trip was the request's, and the other command is newer.
     #[test]
     #[should_panic(expected = "the older command has superseded it")]
     fn setpoint_over_a_slow_connection_outranks_an_older_one() {
-        let (given_at, received_at) = (Instant(5_000_000), Instant(6_200_000));
-        let clock = build_sample(10_850, &(given_at..received_at));
-        let mut issuer = Issuer::new(OPERATOR_SECRET, &build_manifest(1).parameters, 1);
-        issuer.record_sequence(10_000_000, None, clock.fleet_time_ms);
-        let given_at_us = clock.compute_min_time_us(given_at);
         assert!(
-            !issuer.is_superseded(given_at_us),
+            is_outranked(9_750, 600),
             "the older command has superseded it"
         );
-    }
-
-    /// A known issue: the two clients reach different gateways.
-    #[test]
-    #[should_panic(expected = "the older setpoint stays")]
-    fn newer_of_two_delayed_setpoints_wins_while_sequences_are_ahead() {
-        let mut issuer = Issuer::new(OPERATOR_SECRET, &build_manifest(1).parameters, 1);
-        issuer.record_sequence(70_000_000, Some(1_000), 14_000);
-        let older_sequence = issuer.number_delayed_command(9_000_000);
-        // This gateway has the older setpoint only from the mesh, without its `given_at_ms`.
-        issuer.record_sequence(older_sequence, Some(14_000), 15_000);
-        let newer_sequence = issuer.number_delayed_command(10_000_000);
-        assert!(newer_sequence > older_sequence, "the older setpoint stays");
-    }
-
-    #[test]
-    fn later_sequence_supersedes_a_setpoint() {
-        assert!(is_superseded(10_500_000, None));
-        assert!(!is_superseded(10_100_000, None));
-    }
-
-    #[test]
-    fn setpoint_loses_to_one_given_just_before_it_arrives() {
-        assert!(is_superseded(10_900_000, None));
-    }
-
-    #[test]
-    fn setpoint_loses_to_a_newer_one_while_sequences_are_ahead_of_the_fleet_time() {
-        assert!(is_superseded(70_000_000, Some(10_500)));
-        assert!(!is_superseded(70_000_000, Some(9_000)));
     }
 }

@@ -8,7 +8,7 @@ use super::issuer::{Command, Issuer};
 use super::transmission::{CommandOrigin, Transmission, Transmitter};
 use super::{ClientError, GatewayClient, Receipt};
 use nexbridge_api::Status;
-use nexbridge_types::{FleetParameters, GatewaySet, Instant, Power, SecretKey};
+use nexbridge_types::{FleetParameters, FleetTime, GatewaySet, Instant, Power, SecretKey};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::watch;
@@ -94,7 +94,7 @@ impl<C: Clone> Submission<C> {
     }
 }
 
-/// Issues commands. Clones share the sequence.
+/// Issues commands. Clones share their order.
 #[derive(Clone)]
 pub struct OperatorClient<C = GatewayClient> {
     /// Owns the runtime of the environment.
@@ -118,7 +118,7 @@ impl OperatorClient {
     }
 
     /// Like [`GatewayClient::fetch_best_status`], among the gateways of the operator's fleet. It also reads
-    /// the fleet time, which saves the commands of the next 10 s a round trip.
+    /// the mesh time, which saves the commands of the next 10 s a round trip.
     pub async fn request_best_status(&self) -> Result<(usize, Status), ClientError> {
         let request_status = |index| self.transmitter.clone().request_status(index);
         self.client.select_best_status(request_status).await
@@ -188,6 +188,20 @@ impl<C: Clone> OperatorClient<C> {
         self.start_command(Command::Release, self.read_clock(), false)
     }
 
+    /// Makes `fleet_time` the fleet time of this instant. The intervals that have ended keep their headers.
+    pub fn submit_fleet_time(&self, fleet_time: FleetTime) -> Submission<C> {
+        let origin = CommandOrigin {
+            number: 0,
+            given_at: self.read_clock(),
+        };
+        self.start_submission(
+            Command::SetTime { fleet_time },
+            origin,
+            false,
+            Receipt::default(),
+        )
+    }
+
     pub(super) fn read_clock(&self) -> Instant {
         self.transmitter.read_clock()
     }
@@ -207,7 +221,6 @@ impl<C: Clone> OperatorClient<C> {
         let origin = CommandOrigin {
             number: issuer.command_count,
             given_at,
-            min_sequence: issuer.get_min_sequence(),
         };
         drop(issuer);
         let receipt = Receipt {

@@ -1,12 +1,13 @@
-//! How a stop and a release reach the gateways. Neither is signed twice, because no clock can refuse it.
+//! How a stop, a release and a new fleet time reach the gateways. None is signed twice.
 
-use super::issuer::{Command, SignedRequest, build_sample, compute_next_sequence};
-use super::transmission::Transmission;
+use super::gateway_reports::ClockSample;
+use super::issuer::{Command, SignedRequest};
+use super::transmission::{NO_TIME_REASON, Transmission};
 use super::{ClientError, Receipt};
 use futures_util::future::join_all;
 use nexbridge_api::{ActiveStop, Status};
 use nexbridge_commands::{CONCURRENCY_WINDOW_MS, MAX_STOP_COUNT};
-use nexbridge_types::Instant;
+use nexbridge_types::{FleetTime, Instant, MeshTime};
 use std::collections::BTreeSet;
 
 /// Every JSON parser reads an integer of this many bits exactly.
@@ -16,28 +17,31 @@ const NONCE_BIT_COUNT: u32 = 53;
 #[derive(Default)]
 struct ReleaseTerms {
     stops: Vec<ActiveStop>,
-    /// The highest sequence of the stopped gateways, and that of the others.
-    stopped_sequence: Option<u64>,
-    running_sequence: u64,
+    /// The highest rank of the stopped gateways, and that of the others.
+    stopped_rank: Option<u64>,
+    running_rank: u64,
     /// Whether a gateway that holds the command is stopped. `None` unless such a gateway has answered.
     is_majority_stopped: Option<bool>,
-    /// The fleet time at `given_at` in microseconds, with whether its gateway holds the command.
-    time_us: Option<(bool, u64)>,
+    /// The rank of `given_at`, with whether its gateway holds the command.
+    given_rank: Option<(bool, u64)>,
 }
 
 impl ReleaseTerms {
     fn add_status(&mut self, status: Status, given_at: Instant, received_at: Instant) {
+        let highest_rank = status.ticket.map_or(0, |ticket| ticket.highest_rank);
         if status.stop.is_some() {
-            self.stopped_sequence = self.stopped_sequence.max(Some(status.highest_sequence));
+            self.stopped_rank = self.stopped_rank.max(Some(highest_rank));
         } else {
-            self.running_sequence = self.running_sequence.max(status.highest_sequence);
+            self.running_rank = self.running_rank.max(highest_rank);
         }
         let is_stopped = status.holds_command.then_some(status.stop.is_some());
         self.is_majority_stopped = self.is_majority_stopped.max(is_stopped);
-        if status.has_fleet_time {
-            let clock = build_sample(status.fleet_time_ms, &(given_at..received_at));
-            let time_us = (status.holds_command, clock.compute_min_time_us(given_at));
-            self.time_us = self.time_us.max(Some(time_us));
+        if let Some(ticket) = status.ticket
+            && let clock = ClockSample::new(ticket, &(given_at..received_at))
+            && (clock.get_time().is_established() || status.holds_command)
+        {
+            let rank = (status.holds_command, clock.compute_min_rank(given_at));
+            self.given_rank = self.given_rank.max(Some(rank));
         }
         // The operator cannot have seen a stop that has arrived while the request was on its way.
         let min_age_ms =
@@ -58,11 +62,11 @@ impl ReleaseTerms {
     /// In a stopped fleet it voids the setpoints that were given before the release, and no later one. Otherwise it
     /// voids only those that precede the stop of a cut-off gateway.
     fn compute_sequence(&self) -> Option<u64> {
-        let min_sequence = self.stopped_sequence.map(compute_next_sequence);
-        if self.is_majority_stopped.unwrap_or(min_sequence.is_some()) {
-            min_sequence.max(Some(self.time_us?.1))
+        let min_rank = (self.stopped_rank).map(|rank| rank.saturating_add(MeshTime::RANKS_PER_MS));
+        if self.is_majority_stopped.unwrap_or(min_rank.is_some()) {
+            min_rank.max(Some(self.given_rank?.1))
         } else {
-            min_sequence.max(Some(self.running_sequence))
+            min_rank.max(Some(self.running_rank))
         }
     }
 }
@@ -71,6 +75,7 @@ impl Transmission {
     pub(super) async fn send_order(self) {
         let request = match self.command {
             Command::Stop => Some(self.sign_stop()),
+            Command::SetTime { fleet_time } => self.sign_anchor(fleet_time).await,
             _ => self.sign_release().await,
         };
         let Some(request) = request else {
@@ -93,6 +98,25 @@ impl Transmission {
         (self.transmitter.lock_issuer()).sign_stop(nonce, environment.read_wall_clock())
     }
 
+    /// `fleet_time` is that of the command. Without a request, the receipt has the reasons.
+    async fn sign_anchor(&self, fleet_time: FleetTime) -> Option<SignedRequest> {
+        self.request_clock().await;
+        let (now, issuer) = (
+            self.transmitter.read_clock(),
+            self.transmitter.lock_issuer(),
+        );
+        let Some(clock) = issuer.reports.find_clock(now) else {
+            self.record_unsent(NO_TIME_REASON);
+            return None;
+        };
+        let rank = clock.compute_min_rank(now + clock.get_uncertainty() / 2);
+        let elapsed_ms = (now - self.origin.given_at).as_millis() as u64;
+        Some(issuer.sign_anchor(
+            MeshTime::from_rank(rank),
+            FleetTime(fleet_time.0 + elapsed_ms),
+        ))
+    }
+
     /// Names the stops of all gateways that answer. Without a request, the receipt has the reasons.
     async fn sign_release(&self) -> Option<SignedRequest> {
         let mut replies = self.transmitter.request_all_statuses();
@@ -108,7 +132,7 @@ impl Transmission {
         }
         let mut issuer = self.transmitter.lock_issuer();
         let sequence = if issuer.command_count == self.origin.number {
-            (terms.compute_sequence()).ok_or("no gateway has the fleet time; each has reached neither a gateway majority nor most sites since its machine started")
+            (terms.compute_sequence()).ok_or(NO_TIME_REASON)
         } else {
             Err("a later command has replaced it")
         };
@@ -131,10 +155,12 @@ impl Transmission {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use nexbridge_api::StopId;
+    use nexbridge_api::{StopId, Ticket};
 
-    /// A gateway at fleet time 100 s, with one stop for each age.
-    fn build_status(ages_ms: &[u64], has_fleet_time: bool) -> Status {
+    const ERA_START: MeshTime = MeshTime::from_era(MeshTime::PROVISIONAL_ERA + 1);
+
+    /// A gateway 100 s into its era, with one stop for each age.
+    fn build_status(ages_ms: &[u64], is_established: bool) -> Status {
         let build_stop = |&age_ms| ActiveStop {
             id: StopId([(age_ms / 100) as u8; 16]),
             age_ms,
@@ -143,9 +169,13 @@ mod tests {
         Status {
             stop: ages_ms.first().map(build_stop),
             stops: ages_ms.iter().map(build_stop).collect(),
-            highest_sequence: 7_000,
-            fleet_time_ms: 100_000,
-            has_fleet_time,
+            ticket: Some(Ticket {
+                mesh_time_ms: MeshTime::from_era(
+                    MeshTime::PROVISIONAL_ERA + u64::from(is_established),
+                )
+                .0 + 100_000,
+                highest_rank: 7_000,
+            }),
             ..Status::default()
         }
     }
@@ -161,12 +191,15 @@ mod tests {
     }
 
     #[test]
-    fn release_takes_no_sequence_from_an_unchecked_clock_and_no_time_after_it_was_given() {
-        for (has_fleet_time, expected) in [(true, Some(99_000_000)), (false, None)] {
+    fn release_takes_no_sequence_from_a_provisional_time_and_no_time_after_it_was_given() {
+        for (is_established, expected) in [
+            (true, Some(ERA_START.to_rank() + 99_000_000)),
+            (false, None),
+        ] {
             let mut terms = ReleaseTerms::default();
             let (given_at, received_at) = (Instant(5_000_000), Instant(6_000_000));
             terms.add_status(
-                build_status(&[5_000], has_fleet_time),
+                build_status(&[5_000], is_established),
                 given_at,
                 received_at,
             );
@@ -175,23 +208,13 @@ mod tests {
     }
 
     #[test]
-    fn release_outranks_no_setpoint_that_follows_another_release_while_sequences_are_ahead() {
-        let mut terms = ReleaseTerms::default();
-        for (ages_ms, highest_sequence) in [(&[5_000][..], 900_000_000), (&[], 900_002_000)] {
-            let status = Status {
-                highest_sequence,
-                ..build_status(ages_ms, true)
-            };
-            terms.add_status(status, Instant(0), Instant(400_000));
-        }
-        assert_eq!(terms.compute_sequence(), Some(900_001_000));
-    }
-
-    #[test]
     fn release_voids_no_setpoint_of_a_fleet_that_is_not_stopped() {
         let running = Status {
             stop: None,
-            highest_sequence: 90_000_000,
+            ticket: Some(Ticket {
+                mesh_time_ms: ERA_START.0,
+                highest_rank: 90_000_000,
+            }),
             ..build_status(&[5_000], true)
         };
         let majority = Status {

@@ -96,8 +96,8 @@ impl Receipt {
                 return false;
             };
             let first_sequence = self.first_sequences.get(&index).copied();
-            let is_stop_later =
-                refusal.highest_sequence >= first_sequence.or(self.sequence.checked_add(1));
+            let highest_rank = refusal.ticket.as_ref().map(|ticket| ticket.highest_rank);
+            let is_stop_later = highest_rank >= first_sequence.or(self.sequence.checked_add(1));
             is_valid(refusal, RefusalCode::Stopped)
                 && (is_stop_later
                     || !is_accepted

@@ -4,11 +4,12 @@ use super::issuer::Command;
 use super::*;
 use axum::Json;
 use axum::routing::{get, post};
-use nexbridge_api::{Acknowledgement, ErrorResponse, RefusalCode, SetpointRequest, StopRequest};
-use nexbridge_commands::SEQUENCE_STRIDE;
+use nexbridge_api::{
+    Acknowledgement, ErrorResponse, RefusalCode, SetpointRequest, StopRequest, Ticket,
+};
 use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest};
 use nexbridge_node::read_clock;
-use nexbridge_types::{GatewaySet, Instant, Power};
+use nexbridge_types::{GatewaySet, Instant, MeshTime, Power};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -20,16 +21,25 @@ const REVISED_GATEWAY_MASK: u16 = 0b11111;
 type Script = fn(&SetpointRequest) -> (Duration, Result<bool, RefusalCode>);
 type Requests = Arc<Mutex<Vec<SetpointRequest>>>;
 
-/// Decades behind the client's wall clock.
-fn read_fleet_time_ms() -> u64 {
-    read_clock().0 / 1000
+const ERA_START: MeshTime = MeshTime::from_era(MeshTime::PROVISIONAL_ERA + 1);
+
+fn read_mesh_time_ms() -> u64 {
+    ERA_START.0 + read_clock().0 / 1000
+}
+
+fn build_ticket(highest_rank: u64) -> Ticket {
+    Ticket {
+        mesh_time_ms: read_mesh_time_ms(),
+        highest_rank,
+    }
 }
 
 fn build_acknowledgement(sequence: u64, holds_command: bool) -> Acknowledgement {
     Acknowledgement {
         gateway: "g0".into(),
         sequence,
-        fleet_time_ms: read_fleet_time_ms(),
+        fleet_time_ms: 0,
+        ticket: Some(build_ticket(0)),
         expires_in_ms: 0,
         unconfirmed_reason: None,
         manifest_revision: 2,
@@ -40,8 +50,7 @@ fn build_acknowledgement(sequence: u64, holds_command: bool) -> Acknowledgement 
 
 fn build_refusal(code: RefusalCode, highest_sequence: u64) -> Refusal {
     Refusal {
-        highest_sequence: Some(highest_sequence),
-        fleet_time_ms: Some(read_fleet_time_ms()),
+        ticket: Some(Box::new(build_ticket(highest_sequence))),
         holds_command: Some(true),
         manifest_revision: Some(2),
         gateway_mask: Some(REVISED_GATEWAY_MASK),
@@ -63,7 +72,7 @@ fn start_routers_with_status(
     let get_status = async move || {
         Json(Status {
             fleet_id: hex::encode(parameters.fleet_id),
-            fleet_time_ms: read_fleet_time_ms(),
+            ticket: Some(build_ticket(0)),
             holds_command,
             ..Status::default()
         })
@@ -92,9 +101,10 @@ fn start_gateways(runtime: &Runtime, scripts: &[Script]) -> (OperatorClient, Req
         let handle_request = async move |Json(request): Json<SetpointRequest>| {
             requests.lock().unwrap().push(request.clone());
             let (delay, reply) = script(&request);
+            let highest_rank = (read_mesh_time_ms() * 1000).max(request.sequence + 1);
             let reply = reply
                 .map(|holds_command| Json(build_acknowledgement(request.sequence, holds_command)))
-                .map_err(|code| ErrorResponse(build_refusal(code, request.sequence + 1)));
+                .map_err(|code| ErrorResponse(build_refusal(code, highest_rank)));
             tokio::time::sleep(delay).await;
             reply
         };
@@ -209,14 +219,14 @@ fn hold_outlasts_a_refused_command_but_no_other() {
 }
 
 #[test]
-fn first_request_has_the_fleet_time_as_its_sequence_and_date() {
+fn first_request_has_the_mesh_time_as_its_sequence_and_date() {
     let runtime = Runtime::new().unwrap();
     let (operator, requests) = start_gateways(&runtime, &[ACCEPT]);
-    let start_ms = read_fleet_time_ms();
+    let start_ms = read_mesh_time_ms();
     operator
         .submit_setpoint(Power(1), LIFETIME)
         .wait_for_replies();
-    let max_error_ms = 2 * (read_fleet_time_ms() - start_ms + 1);
+    let max_error_ms = 2 * (read_mesh_time_ms() - start_ms + 1);
     let request = &requests.lock().unwrap()[0];
     for time_ms in [request.issued_at_ms, request.sequence / 1000] {
         assert!(time_ms.abs_diff(start_ms) <= max_error_ms, "{request:?}");
@@ -236,7 +246,9 @@ fn delayed_line_keeps_the_sequence_of_its_time_and_an_expired_one_is_not_sent() 
         assert_eq!(runtime.block_on(hold.renew_until_end(drop)), expected_end);
         let requests = requests.lock().unwrap();
         assert_eq!(requests.len(), expected_count);
-        assert!((requests.iter()).all(|request| request.sequence.abs_diff(given_at.0) < 2_000_000));
+        assert!((requests.iter()).all(|request| {
+            request.sequence.abs_diff(ERA_START.to_rank() + given_at.0) < 2_000_000
+        }));
     }
 }
 
@@ -407,7 +419,7 @@ fn command_does_not_overtake_one_that_was_given_while_it_was_in_transit() {
     let sequences = Arc::new(Mutex::new(Vec::new()));
     let received_sequences = sequences.clone();
     let refuse_late = post(async move |Json(request): Json<serde_json::Value>| {
-        let newer_sequence = (read_fleet_time_ms() + 400) * 1000;
+        let newer_sequence = (read_mesh_time_ms() + 400) * 1000;
         received_sequences
             .lock()
             .unwrap()
@@ -445,7 +457,7 @@ fn retry_outranks_no_command_that_was_given_during_a_slow_reply() {
     };
     let (operator, requests) = start_gateways(&runtime, &[refuse_late]);
     let mut submission = operator.submit_setpoint(Power(3), LIFETIME);
-    let max_sequence = read_clock().0 + 250_000;
+    let max_sequence = (read_mesh_time_ms() + 250) * 1000;
     submission.wait_for_all_replies();
     let requests = requests.lock().unwrap();
     assert!(
@@ -456,81 +468,15 @@ fn retry_outranks_no_command_that_was_given_during_a_slow_reply() {
     );
 }
 
-/// Gives `operator` a status reply that has taken `delay_ms`. Returns when it was requested, and its highest sequence.
-fn receive_slow_status(
-    operator: &OperatorClient,
-    sequence_lead_ms: u64,
-    delay_ms: u64,
-) -> (Instant, u64) {
-    let now = read_clock();
-    let given_at = now - Duration::from_millis(delay_ms);
-    let status = Status {
-        fleet_id: hex::encode(build_manifest(1).parameters.fleet_id),
-        fleet_time_ms: given_at.0 / 1000 + delay_ms / 2,
-        holds_command: true,
-        highest_sequence: now.0 + sequence_lead_ms * 1000 - 5_000_000,
-        highest_sequence_time_ms: Some(0),
-        ..Status::default()
-    };
-    let status = operator
-        .lock_issuer()
-        .handle_status(0, given_at..now, Ok(status));
-    (given_at, status.unwrap().highest_sequence)
-}
-
-/// Returns by how many milliseconds a setpoint that has waited `delay_ms` for a status reply is dated late.
-fn measure_date_error_ms(sequence_lead_ms: u64, delay_ms: u64) -> u64 {
-    let runtime = Runtime::new().unwrap();
-    let (operator, requests) = start_gateways(&runtime, &[ACCEPT]);
-    let (given_at, _) = receive_slow_status(&operator, sequence_lead_ms, delay_ms);
-    let duration = Duration::from_secs(5);
-    let mut hold = operator.start_delayed_hold(Power(3), duration, given_at);
-    hold.submission.wait_for_all_replies();
-    let request = requests.lock().unwrap()[0].clone();
-    let end_ms = request.issued_at_ms + u64::from(request.lifetime_ms);
-    assert!(end_ms.abs_diff((given_at + duration).0 / 1000) <= 2);
-    request.issued_at_ms.saturating_sub(given_at.0 / 1000)
-}
-
-#[test]
-fn delayed_setpoint_has_the_date_of_its_command_while_sequences_are_ahead() {
-    assert_eq!(measure_date_error_ms(3_600_000, 400), 0);
-    assert!(measure_date_error_ms(0, 400) >= 400);
-}
-
-/// Its date cannot order it, so its sequence must be the lowest that any other client's command can have.
-#[test]
-fn command_after_a_very_slow_status_reply_outranks_no_command_that_the_reply_omits() {
-    let runtime = Runtime::new().unwrap();
-    let setpoint = Command::Setpoint {
-        power: Power(3),
-        expires_at: read_clock() + LIFETIME,
-    };
-    for delay_ms in [1_600, 2_400] {
-        let (operator, _) = start_gateways(&runtime, &[ACCEPT]);
-        let (given_at, highest_sequence) = receive_slow_status(&operator, 3_600_000, delay_ms);
-        let receipt = operator
-            .start_command(setpoint, given_at, false)
-            .get_receipt();
-        assert_eq!(
-            receipt.sequence - highest_sequence,
-            SEQUENCE_STRIDE,
-            "{delay_ms} ms"
-        );
-    }
-}
-
-/// Starts a gateway without the majority, whose sequence is an hour ahead and was given at `highest_time_ms`.
-fn start_gateway_with_sequence_lead(runtime: &Runtime, highest_time_ms: u64) -> OperatorClient {
-    let highest_sequence = read_clock().0 + 3_600_000_000;
+/// Starts a gateway without the majority, whose newest command has `highest_rank`.
+fn start_gateway_with_command(runtime: &Runtime, highest_rank: u64) -> OperatorClient {
     let handle_request = async move |Json(request): Json<SetpointRequest>| {
-        if request.sequence > highest_sequence {
+        if request.sequence > highest_rank {
             return Ok(Json(build_acknowledgement(request.sequence, true)));
         }
         Err(ErrorResponse(Refusal {
-            highest_sequence_time_ms: Some(highest_time_ms),
             holds_command: Some(false),
-            ..build_refusal(RefusalCode::StaleSequence, highest_sequence)
+            ..build_refusal(RefusalCode::StaleSequence, highest_rank)
         }))
     };
     let router = axum::Router::new().route("/v1/setpoints", post(handle_request));
@@ -540,100 +486,53 @@ fn start_gateway_with_sequence_lead(runtime: &Runtime, highest_time_ms: u64) -> 
 #[test]
 fn delayed_setpoint_outranks_only_an_older_command_that_a_refusal_reports() {
     let runtime = Runtime::new().unwrap();
-    let given_at = read_clock() - Duration::from_secs(10);
-    let given_at_ms = given_at.0 / 1000;
-    for (highest_time_ms, expected) in [
-        (0, Outcome::Delivered),
-        (given_at_ms + 100, Outcome::Refused),
-    ] {
-        let operator = start_gateway_with_sequence_lead(&runtime, highest_time_ms);
-        let mut submission = operator.submit_delayed_setpoint(Power(3), LIFETIME, given_at);
-        assert_eq!(submission.wait_for_all_replies().get_outcome(), expected);
-    }
-}
-
-/// A known issue. The status has a clock that is 60 s slow, and the refusal the fleet time. The setpoint was given 10 s ago.
-#[test]
-#[should_panic(expected = "right: Delivered")]
-fn setpoint_that_a_slow_clock_has_numbered_outranks_only_an_older_command() {
-    const LAG_MS: u64 = 60_000;
-    let runtime = Runtime::new().unwrap();
     for (highest_age_ms, expected) in [(20_000, Outcome::Delivered), (5_000, Outcome::Refused)] {
         let given_at = read_clock() - Duration::from_secs(10);
-        let highest_sequence = (read_fleet_time_ms() + LAG_MS - highest_age_ms) * 1000;
-        let handle_request = async move |Json(request): Json<SetpointRequest>| {
-            if request.sequence > highest_sequence {
-                return Ok(Json(build_acknowledgement(request.sequence, true)));
-            }
-            Err(ErrorResponse(Refusal {
-                fleet_time_ms: Some(read_fleet_time_ms() + LAG_MS),
-                ..build_refusal(RefusalCode::StaleSequence, highest_sequence)
-            }))
-        };
-        let router = axum::Router::new().route("/v1/setpoints", post(handle_request));
-        let operator = start_routers_with_status(&runtime, [router].into_iter(), false);
+        let operator =
+            start_gateway_with_command(&runtime, (read_mesh_time_ms() - highest_age_ms) * 1000);
         let mut submission = operator.submit_delayed_setpoint(Power(3), LIFETIME, given_at);
         assert_eq!(submission.wait_for_all_replies().get_outcome(), expected);
     }
 }
 
-/// The first attempt has had no gateway's time, and so no sequence.
+/// The first attempt has had no gateway's time, and so no rank.
 #[test]
-fn first_signed_renewal_outranks_an_older_command_that_a_refusal_reports() {
+fn first_signed_renewal_has_the_rank_of_its_command_and_later_ones_keep_it() {
     let runtime = Runtime::new().unwrap();
-    let operator = start_gateway_with_sequence_lead(&runtime, 0);
+    let (operator, requests) = start_gateways(&runtime, &[ACCEPT]);
+    let (given_at, given_ms) = (
+        read_clock() - Duration::from_secs(10),
+        read_mesh_time_ms() - 10_000,
+    );
     let command = Command::Setpoint {
         power: Power(3),
         expires_at: read_clock(),
     };
-    let mut expired = operator.start_command(command, read_clock(), true);
-    assert_eq!(expired.wait_for_all_replies().sequence, 0);
-    let receipt = expired.renew_setpoint(LIFETIME).wait_for_all_replies();
-    assert!(receipt.is_delivered(), "{receipt:?}");
+    let mut submission = operator.start_command(command, given_at, true);
+    assert_eq!(submission.wait_for_all_replies().sequence, 0);
+    for _ in 0..2 {
+        submission = submission.renew_setpoint(LIFETIME);
+        assert!(submission.wait_for_all_replies().is_delivered());
+    }
+    let requests = requests.lock().unwrap();
+    assert!((given_ms - 2_500..=given_ms).contains(&(requests[0].sequence / 1000)));
+    assert_eq!(requests[0].sequence, requests[1].sequence);
 }
 
-/// A known issue: each line adds a step to the sequence, and the last is repeated when a gateway takes it again.
 #[test]
-#[should_panic(expected = "it outranks the next command")]
-fn unaccepted_lines_outrank_no_later_command_while_sequences_are_ahead() {
+fn burst_of_unaccepted_lines_keeps_its_order_and_outranks_no_later_command() {
     let runtime = Runtime::new().unwrap();
     let fail: Script = |_| (Duration::ZERO, Err(RefusalCode::Unavailable));
     let (operator, _) = start_gateways(&runtime, &[fail]);
-    let (_, highest_sequence) = receive_slow_status(&operator, 3_600_000, 0);
-    let receipts = [1, 2, 3].map(|power_w| {
-        let mut hold = operator.start_persistent_hold(Power(power_w), LIFETIME, read_clock());
-        hold.submission.wait_for_all_replies()
-    });
-    assert!(
-        receipts[2].sequence <= highest_sequence + SEQUENCE_STRIDE,
-        "it outranks the next command of another client"
+    runtime.block_on(operator.request_best_status()).unwrap();
+    let (given_at, given_rank) = (read_clock(), (read_mesh_time_ms() + 1) * 1000);
+    let start_line = |power_w| operator.start_persistent_hold(Power(power_w), LIFETIME, given_at);
+    let ranks = Vec::from_iter(
+        (0..20).map(|power_w| start_line(power_w).submission.get_receipt().sequence),
     );
-}
-
-#[test]
-fn backdated_setpoint_exceeds_no_lifetime_limit() {
-    let runtime = Runtime::new().unwrap();
-    let (operator, requests) = start_gateways(&runtime, &[ACCEPT]);
-    let (given_at, _) = receive_slow_status(&operator, 3_600_000, 10);
-    let max_lifetime = nexbridge_commands::MAX_LIFETIME;
-    (operator.submit_delayed_setpoint(Power(3), max_lifetime, given_at)).wait_for_all_replies();
-    let lifetime_ms = requests.lock().unwrap()[0].lifetime_ms;
     assert!(
-        u128::from(lifetime_ms) <= max_lifetime.as_millis(),
-        "lifetime_ms = {lifetime_ms}"
+        ranks.is_sorted_by(|earlier, later| earlier < later),
+        "{ranks:?}"
     );
-}
-
-#[test]
-fn delayed_setpoint_states_when_it_was_given_only_while_sequences_are_ahead() {
-    let runtime = Runtime::new().unwrap();
-    for sequence_lead_ms in [0, 3_600_000] {
-        let (operator, requests) = start_gateways(&runtime, &[ACCEPT]);
-        receive_slow_status(&operator, sequence_lead_ms, 0);
-        let given_at = read_clock() - Duration::from_secs(10);
-        (operator.submit_delayed_setpoint(Power(3), LIFETIME, given_at)).wait_for_all_replies();
-        let stated_ms = requests.lock().unwrap()[0].given_at_ms;
-        let is_exact = stated_ms.map(|time_ms| time_ms.abs_diff(given_at.0 / 1000) <= 2);
-        assert_eq!(is_exact, (sequence_lead_ms > 0).then_some(true));
-    }
+    assert!(ranks[19] < given_rank + 20, "{ranks:?}");
 }

@@ -1,15 +1,13 @@
 //! The task that sends one command or renewal to all gateways, and signs a setpoint again after a refusal.
 
 use super::environment::{COMMAND_TIMEOUT, Environment};
-use super::issuer::{
-    CONCURRENCY_WINDOW_US, Command, Correction, Issuer, SignedRequest, advance_sequence,
-    compute_next_sequence,
-};
+use super::gateway_reports::ClockSample;
+use super::issuer::{Command, Correction, Issuer, SignedRequest};
 use super::{ClientError, Outcome, Receipt};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use nexbridge_api::{Acknowledgement, Status};
-use nexbridge_commands::{MAX_COMMAND_AGE, MAX_LIFETIME};
+use nexbridge_commands::MAX_COMMAND_AGE;
 use nexbridge_types::Instant;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -19,6 +17,7 @@ use tokio::sync::{mpsc, watch};
 const MAJORITY_CLOCK_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_RETRY_COUNT: u32 = 6;
 const RATE_LIMIT_DELAY: Duration = Duration::from_millis(10);
+pub(super) const NO_TIME_REASON: &str = "no gateway has the mesh time; since their machines started, they have reached no node that kept it, nor a gateway majority and a site";
 
 /// What the tasks of one operator share.
 #[derive(Clone)]
@@ -108,8 +107,6 @@ pub(super) struct CommandOrigin {
     /// Among the commands of its client.
     pub number: u64,
     pub given_at: Instant,
-    /// Exceeds the sequences of the client's earlier commands.
-    pub min_sequence: u64,
 }
 
 pub(super) struct Transmission {
@@ -117,38 +114,34 @@ pub(super) struct Transmission {
     pub command: Command,
     pub origin: CommandOrigin,
     pub is_renewal: bool,
-    /// Its `sequence` is 0 until the command has one.
+    /// Its `sequence` is the rank, and 0 until the command has one.
     pub receipts: watch::Sender<Receipt>,
 }
 
 impl Transmission {
-    /// Signs at once if the fleet time is known, so that the commands of a burst keep their order.
+    /// Signs at once if the mesh time is known, so that the commands of a burst keep their order.
     pub fn spawn_task(self) {
         let environment = self.transmitter.environment.clone();
         if matches!(self.command, Command::Setpoint { .. }) {
-            let request = self.sign_attempt(None).ok();
+            let request = self.sign_attempt().ok();
             environment.spawn_task(Box::pin(self.send_setpoint(request)));
         } else {
             environment.spawn_task(Box::pin(self.send_order()));
         }
     }
 
-    async fn send_setpoint(mut self, request: Option<SignedRequest>) {
+    async fn send_setpoint(self, request: Option<SignedRequest>) {
         let request = match request {
             Some(request) => Ok(request),
             None => {
                 self.request_clock().await;
-                self.sign_attempt(None)
+                self.sign_attempt()
             }
         };
         let issued_by = match request {
             Ok(request) => Some(self.send_with_retries(request).await),
             Err(reason) => {
-                self.receipts.send_modify(|receipt| {
-                    for reply in &mut receipt.replies {
-                        reply.get_or_insert(Err(ClientError::NotSent(reason)));
-                    }
-                });
+                self.record_unsent(reason);
                 None
             }
         };
@@ -168,7 +161,7 @@ impl Transmission {
     }
 
     /// Asks all gateways for their status. If none has answered, the receipt has their errors.
-    async fn request_clock(&self) {
+    pub(super) async fn request_clock(&self) {
         let environment = &self.transmitter.environment;
         let mut replies = self.transmitter.request_all_statuses();
         let mut errors = vec![None; environment.get_gateway_count()];
@@ -182,40 +175,12 @@ impl Transmission {
             };
             match reply {
                 Some((_, Ok(status))) if status.holds_command => return,
-                Some((_, Ok(_))) => has_clock = true,
+                Some((_, Ok(status))) => has_clock |= status.ticket.is_some(),
                 Some((index, Err(error))) => errors[index] = Some(Err(error)),
                 _ if has_clock => return,
                 _ => return (self.receipts).send_modify(|receipt| receipt.replies = errors),
             }
         }
-    }
-
-    /// A command that has just been given may take a sequence above those of concurrent commands. Later it
-    /// could overtake a newer one.
-    fn may_overtake(&self, now: Instant, issuer: &Issuer) -> bool {
-        !self.is_renewal
-            && now - self.origin.given_at < MAX_COMMAND_AGE
-            && self.check_current(now, issuer).is_ok()
-            && !self.is_superseded(now, issuer)
-    }
-
-    fn is_superseded(&self, now: Instant, issuer: &Issuer) -> bool {
-        (issuer.reports.find_clock(now)).is_none_or(|clock| {
-            issuer.is_superseded(clock.compute_min_time_us(self.origin.given_at))
-        })
-    }
-
-    /// Returns a higher sequence for a setpoint that has lost only to an older command, because that one's
-    /// sequence is ahead of the fleet time.
-    fn renumber_delayed_setpoint(&self, now: Instant, issuer: &Issuer) -> Option<u64> {
-        let given_at_us =
-            (issuer.reports.find_clock(now)?).compute_min_time_us(self.origin.given_at);
-        let receipt = self.receipts.borrow();
-        let sequence = issuer.number_delayed_command(given_at_us);
-        (self.origin.number == issuer.command_count
-            && !receipt.was_acknowledged
-            && sequence > receipt.sequence.max(given_at_us + CONCURRENCY_WINDOW_US))
-        .then_some(sequence)
     }
 
     /// Fails with the reason if the command must not be signed any more.
@@ -229,108 +194,63 @@ impl Transmission {
         }
     }
 
-    /// With `loss_count`, the number of refusals of its sequence, the command gets a new sequence.
-    fn sign_attempt(&self, loss_count: Option<u32>) -> Result<SignedRequest, &'static str> {
+    /// A command keeps the rank that a gateway has acknowledged, in later eras too.
+    fn choose_rank(&self, now: Instant, issuer: &Issuer, clock: ClockSample) -> u64 {
+        let (receipt, given_at) = (self.receipts.borrow(), self.origin.given_at);
+        if receipt.was_acknowledged {
+            receipt.sequence
+        } else if self.origin.number == issuer.command_count {
+            let random_number = self.transmitter.environment.draw_random_number();
+            issuer.compute_rank(now, clock, given_at, receipt.sequence, random_number)
+        } else if clock.is_in_era(receipt.sequence) {
+            receipt.sequence
+        } else {
+            clock.compute_min_rank(given_at)
+        }
+    }
+
+    fn can_outrank(&self, now: Instant, issuer: &Issuer, other_rank: u64) -> bool {
+        issuer.reports.find_clock(now).is_some_and(|clock| {
+            let rank = self.choose_rank(now, issuer, clock);
+            rank > other_rank && clock.is_in_era(rank)
+        })
+    }
+
+    fn sign_attempt(&self) -> Result<SignedRequest, &'static str> {
         let mut issuer = self.transmitter.lock_issuer();
         let now = self.transmitter.read_clock();
         self.check_current(now, &issuer)?;
-        let clock = (issuer.reports.find_clock(now)).ok_or("the fleet time is unknown")?;
-        let Command::Setpoint {
-            power,
-            mut expires_at,
-        } = self.command
-        else {
+        let clock = (issuer.reports.find_clock(now)).ok_or(NO_TIME_REASON)?;
+        let Command::Setpoint { power, expires_at } = self.command else {
             panic!("{:?} is signed only once", self.command);
         };
-        let given_at_us = clock.compute_min_time_us(self.origin.given_at);
-        let previous_sequence = self.receipts.borrow().sequence;
-        let (may_overtake, now_us) = (self.may_overtake(now, &issuer), clock.estimate_time_us(now));
-        let has_sequence_lead = issuer.get_highest_sequence() > now_us + CONCURRENCY_WINDOW_US;
-        // While sequences are ahead, gateways order setpoints by their dates. A setpoint with a new sequence
-        // therefore has the date of its command, unless it would arrive older than `MAX_COMMAND_AGE`.
-        let is_backdated =
-            has_sequence_lead && may_overtake && (previous_sequence == 0 || loss_count.is_some());
-        let window = Duration::from_micros(CONCURRENCY_WINDOW_US);
-        let issued_at = if is_backdated {
-            let margin = clock.get_uncertainty() + window;
-            (self.origin.given_at).max(now - MAX_COMMAND_AGE.saturating_sub(margin))
-        } else {
-            now
-        };
-        let is_dated_late = issued_at > self.origin.given_at;
-        let overtake = |loss_count| match issuer.get_highest_sequence() {
-            highest if has_sequence_lead && is_dated_late => compute_next_sequence(highest),
-            highest => self.advance_sequence(highest, loss_count),
-        };
-        let sequence = match (previous_sequence, loss_count, may_overtake) {
-            (0, _, true) => overtake(0).max(given_at_us),
-            (0, _, false) => self
-                .origin
-                .min_sequence
-                .max(issuer.number_delayed_command(given_at_us)),
-            (_, Some(loss_count), true) => {
-                let sequence = overtake(loss_count).max(now_us);
-                // It must not outrank a later command that no reply has reported yet.
-                if has_sequence_lead {
-                    sequence
-                } else {
-                    (sequence.min(given_at_us + CONCURRENCY_WINDOW_US)).max(overtake(0))
-                }
-            }
-            _ => (loss_count.and(self.renumber_delayed_setpoint(now, &issuer)))
-                .unwrap_or(previous_sequence.saturating_add(1)),
-        };
-        (self.receipts).send_modify(|receipt| receipt.sequence = sequence);
-        if is_backdated {
-            expires_at = expires_at.min(issued_at + MAX_LIFETIME);
+        let rank = self.choose_rank(now, &issuer, clock);
+        if self.origin.number == issuer.command_count {
+            issuer.record_own_rank(rank);
         }
-        let is_delayed = has_sequence_lead
-            && issued_at > self.origin.given_at + window
-            && !self.receipts.borrow().was_acknowledged;
-        let given_at_ms = is_delayed.then_some(given_at_us / 1000);
-        Ok(issuer.sign_setpoint(issued_at, clock, (power, expires_at), sequence, given_at_ms))
-    }
-
-    fn advance_sequence(&self, sequence: u64, loss_count: u32) -> u64 {
-        let random_number = self.transmitter.environment.draw_random_number();
-        advance_sequence(sequence, loss_count, random_number)
+        (self.receipts).send_modify(|receipt| receipt.sequence = rank);
+        Ok(issuer.sign_setpoint(now, clock, (power, expires_at), rank))
     }
 
     /// Returns the `issued_by` of the last attempt.
-    async fn send_with_retries(&mut self, mut request: SignedRequest) -> Instant {
+    async fn send_with_retries(&self, mut request: SignedRequest) -> Instant {
         let deadline = self.transmitter.read_clock() + MAX_COMMAND_AGE;
-        let mut loss_count = 0;
         for retry_count in 0.. {
             let retry_deadline = (retry_count < MAX_RETRY_COUNT).then_some(deadline);
             let Some(correction) = self.send_attempt(&request, retry_deadline).await else {
                 break;
             };
-            match correction {
-                Correction::RaiseSequence => loss_count += 1,
-                Correction::ResetSequence => {
-                    self.origin.min_sequence = 0;
-                    self.receipts.send_modify(|receipt| receipt.sequence = 0);
-                }
-                Correction::WaitForRate => {
-                    self.transmitter
-                        .environment
-                        .start_timer(RATE_LIMIT_DELAY)
-                        .await
-                }
-                Correction::SignAgain => {}
+            if correction == Correction::WaitForRate {
+                (self.transmitter.environment.start_timer(RATE_LIMIT_DELAY)).await;
             }
-            let loss_count = (correction != Correction::SignAgain).then_some(loss_count);
-            let Ok(corrected) = self.sign_attempt(loss_count) else {
+            let Ok(corrected) = self.sign_attempt() else {
                 break;
             };
             self.receipts.send_modify(|receipt| {
                 receipt.has_unresolved_attempt = receipt.may_be_accepted();
                 receipt.replies.fill(None);
             });
-            request = SignedRequest {
-                issued_by: corrected.issued_by.max(request.issued_by),
-                ..corrected
-            };
+            request = corrected;
         }
         request.issued_by
     }
@@ -352,9 +272,7 @@ impl Transmission {
                 && retry_deadline.is_some_and(|deadline| now < deadline)
                 && !self.receipts.borrow().is_delivered()
                 && self.check_current(now, &issuer).is_ok()
-                && (correction != Correction::RaiseSequence
-                    || self.may_overtake(now, &issuer)
-                    || self.renumber_delayed_setpoint(now, &issuer).is_some())
+                && !matches!(correction, Correction::Outrank(rank) if !self.can_outrank(now, &issuer, rank))
             {
                 return Some(correction);
             }
@@ -362,9 +280,17 @@ impl Transmission {
         None
     }
 
+    pub fn record_unsent(&self, reason: &'static str) {
+        self.receipts.send_modify(|receipt| {
+            for reply in &mut receipt.replies {
+                reply.get_or_insert(Err(ClientError::NotSent(reason)));
+            }
+        });
+    }
+
     pub fn record_reply(&self, gateway_index: usize, reply: Result<Acknowledgement, ClientError>) {
         // The gateways refuse the renewals that a release has voided.
-        if reply.is_ok() && !matches!(self.command, Command::Release) {
+        if reply.is_ok() && matches!(self.command, Command::Setpoint { .. } | Command::Stop) {
             self.end_earlier_holds();
         }
         let operator_keys = self.transmitter.lock_issuer().operator_keys.clone();

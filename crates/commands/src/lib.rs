@@ -1,19 +1,18 @@
 //! The order of the operator's commands, free of I/O.
 //!
-//! Every node runs a [`StopService`]. A gateway also judges each request with a [`SubmissionContext`] and its
-//! [`Admission`].
+//! Every node runs a [`StopService`]. A gateway also judges each request with a [`SubmissionContext`].
 
 mod admission;
+mod anchor;
 mod limits;
 mod response;
 mod stop;
 mod submission;
 
-pub use admission::{Admission, Watermark};
-pub use limits::{
-    CONCURRENCY_WINDOW_MS, MAX_COMMAND_AGE, MAX_LIFETIME, SEQUENCE_STRIDE, compute_max_sequence,
-};
-pub use response::{Acknowledgement, Refusal, RefusalCode};
+pub use admission::RateLimit;
+pub use anchor::AnchorOrder;
+pub use limits::{CONCURRENCY_WINDOW_MS, MAX_COMMAND_AGE, MAX_LIFETIME};
+pub use response::{Acknowledgement, Refusal, RefusalCode, Ticket};
 pub use stop::{
     HeldLimit, HeldStop, LimitOrder, LimitRelease, MAX_LIMIT_COUNT, MAX_STOP_COUNT, OrderId,
     Release, StopOrder, StopService, StopSummary, StoredOrders, UnconfirmedOrder,

@@ -3,6 +3,15 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// What a client needs in order to rank a command. It adds the time that has passed on its own monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Ticket {
+    /// The gateway's mesh time, which has no relation to UTC.
+    pub mesh_time_ms: u64,
+    /// Of the setpoints and releases that the gateway knows of. It exceeds 2^53.
+    pub highest_rank: u64,
+}
+
 /// The gateway has forwarded the command, or had already received it from the mesh.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Acknowledgement {
@@ -12,6 +21,9 @@ pub struct Acknowledgement {
     pub sequence: u64,
     /// The gateway's fleet time.
     pub fleet_time_ms: u64,
+    /// That of the status.
+    #[serde(default)]
+    pub ticket: Option<Ticket>,
     /// 0 for a stop or a release, which does not expire.
     pub expires_in_ms: u64,
     /// Whether the gateway's component has the gateway majority, without which no setpoint is delivered.
@@ -37,9 +49,9 @@ pub enum RefusalCode {
     Unauthenticated,
     /// The signature is invalid, or the key or fleet is not the manifest's.
     Forbidden,
-    /// `sequence` does not exceed `highest_sequence`.
+    /// A later command has superseded it, or it was given before a blackout.
     StaleSequence,
-    /// `issued_at_ms` or `sequence` is too far from `fleet_time_ms`.
+    /// `issued_at_ms` or `sequence` is too far from the gateway's time.
     StaleTime,
     /// `gateway_mask` is not that of the manifest.
     StaleGateways,
@@ -66,7 +78,7 @@ pub struct Refusal {
     /// The highest sequence of a command, or of a price list for a price request.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub highest_sequence: Option<u64>,
-    /// The time against which the gateway checks `issued_at_ms`.
+    /// That of the status.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fleet_time_ms: Option<u64>,
     /// That of the status.
@@ -74,7 +86,7 @@ pub struct Refusal {
     pub holds_command: Option<bool>,
     /// That of the status.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub highest_sequence_time_ms: Option<u64>,
+    pub ticket: Option<Box<Ticket>>,
     /// That of the status.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub manifest_revision: Option<u64>,
@@ -94,7 +106,7 @@ impl Refusal {
             highest_sequence: None,
             fleet_time_ms: None,
             holds_command: None,
-            highest_sequence_time_ms: None,
+            ticket: None,
             manifest_revision: None,
             gateway_mask: None,
             superseding_key: None,

@@ -1,16 +1,21 @@
 //! What an operator's request must satisfy beyond its signed fields' validity, and what the answer may claim.
 
+use crate::admission::check_magnitudes;
 use crate::{
-    Acknowledgement, Admission, LimitOrder, MAX_LIMIT_COUNT, MAX_STOP_COUNT, OrderId, Refusal,
-    RefusalCode, Release, SEQUENCE_STRIDE, StopOrder, StopService, StopSummary, UnconfirmedOrder,
-    compute_max_sequence,
+    Acknowledgement, AnchorOrder, CONCURRENCY_WINDOW_MS, LimitOrder, MAX_COMMAND_AGE,
+    MAX_LIMIT_COUNT, MAX_STOP_COUNT, OrderId, Refusal, RefusalCode, Release, StopOrder,
+    StopService, StopSummary, Ticket, UnconfirmedOrder,
 };
-use nexbridge_protocol::Node;
+use nexbridge_protocol::{Node, SetpointStatus, StatedTime, is_rank_ahead};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{
-    FleetParameters, FleetTime, GatewaySet, Instant, NodeId, RoundReport, Setpoint,
+    FleetParameters, FleetTime, GatewaySet, Instant, MeshTime, NodeId, RoundReport, Setpoint,
+    SetpointTimes,
 };
 use std::time::Duration;
+
+/// A rank may pass a concurrent one, and its ticket may be that of another gateway.
+const MAX_LEAD_MS: u64 = CONCURRENCY_WINDOW_MS + 100;
 
 /// A request that a gateway has taken, and whose delivery is open.
 #[derive(Clone, Copy)]
@@ -29,12 +34,16 @@ pub struct SubmissionContext<'a> {
     pub now: Instant,
     /// The gateway's fleet time at `now`.
     pub time: FleetTime,
+    /// Its mesh time at `now`.
+    pub stated: Option<StatedTime>,
+    pub started_at: Instant,
     pub id: NodeId,
     pub parameters: &'a FleetParameters,
-    pub admission: &'a Admission,
+    /// The node's newest setpoint, in force or not.
+    pub newest: Option<&'a SetpointStatus>,
+    /// The highest rank of a setpoint, which the node may know without that setpoint.
+    pub setpoint_rank: u64,
     pub stops: &'a StopSummary,
-    /// Whether `time` can number a release: most sites have used it, or the gateway holds the command.
-    pub has_fleet_time: bool,
     /// The newest round, while its figures are fresh.
     pub fresh_report: Option<&'a RoundReport>,
     /// The time since the newest round started.
@@ -42,18 +51,114 @@ pub struct SubmissionContext<'a> {
 }
 
 impl SubmissionContext<'_> {
-    /// The checks on a setpoint that precede [`Admission::admit_setpoint`]. `is_override` is the request's
+    fn get_highest_rank(&self) -> u64 {
+        let (release_rank, time) = (
+            self.stops.state.sequence,
+            self.stated.map(|stated| stated.time),
+        );
+        if is_rank_ahead(release_rank, time) {
+            return self.setpoint_rank;
+        }
+        self.setpoint_rank.max(release_rank)
+    }
+
+    pub fn build_ticket(&self) -> Option<Ticket> {
+        self.stated.map(|stated| Ticket {
+            mesh_time_ms: stated.time.0,
+            highest_rank: self.get_highest_rank(),
+        })
+    }
+
+    /// Returns the fleet time in microseconds that a new command must exceed.
+    pub fn compute_highest_sequence(&self) -> u64 {
+        self.stated.map_or(0, |stated| {
+            let era_start = MeshTime::from_era(stated.time.get_era());
+            let rank = self.get_highest_rank().max(era_start.to_rank());
+            rank.saturating_sub(MeshTime(stated.utc.lag_ms).to_rank())
+        })
+    }
+
+    /// Returns the mesh time for a command that needs a majority of `voters`. A provisional one ends when the
+    /// manifest's majority meets, and every rank with it.
+    fn get_usable_time(&self, voters: GatewaySet) -> Result<MeshTime, Refusal> {
+        let is_overridden = voters != self.parameters.gateways && self.has_quorum(voters);
+        let message = "this gateway has no mesh time: since its machine started, it has reached no node that kept it, nor a gateway majority and a site";
+        (self.stated.map(|stated| stated.time))
+            .filter(|time| time.is_established() || is_overridden)
+            .ok_or_else(|| Refusal::new(RefusalCode::Unavailable, message))
+    }
+
+    /// Checks a setpoint whose signature is valid, and returns its times. `is_override` is the request's
     /// `overrides_gateways`.
     pub fn check_setpoint(
         &self,
         node: &Node,
         setpoint: &Setpoint,
         is_override: bool,
-    ) -> Result<(), Refusal> {
+    ) -> Result<SetpointTimes, Refusal> {
         self.check_gateways(setpoint.gateways, is_override)?;
-        self.check_sequence_lead(setpoint.sequence)?;
-        self.check_setpoint_clock(node, setpoint.gateways)?;
-        self.check_setpoint_order(setpoint.sequence, setpoint.gateways)
+        check_magnitudes(setpoint, self.parameters.total_rating)?;
+        if self.stops.state.is_stopped {
+            let message = "the fleet is stopped; `nexbridge stop --release` releases it";
+            return Err(Refusal::new(RefusalCode::Stopped, message));
+        }
+        let time = self.get_usable_time(setpoint.gateways)?;
+        let times = (node.find_setpoint_times(self.now, setpoint)).expect("the node has a time");
+        // The mesh often delivers another gateway's copy before the operator's own request arrives.
+        if !self.newest.is_some_and(|newest| {
+            newest.setpoint.value == *setpoint
+                && !newest.is_void
+                && !newest.remaining_lifetime.is_zero()
+        }) {
+            self.check_age(times.issued_at, time)?;
+            check_lead(times.rank, time)?;
+            self.check_rank(setpoint, times.rank, time)?;
+        }
+        Ok(times)
+    }
+
+    /// The gateway stores a rank after forwarding it. It covers a crash in between by taking nothing from before its start.
+    fn check_age(&self, issued_at: MeshTime, time: MeshTime) -> Result<(), Refusal> {
+        let max_age_ms = MAX_COMMAND_AGE.min(self.now - self.started_at).as_millis() as u64;
+        if (time.0 - max_age_ms..=time.0 + MAX_LEAD_MS).contains(&issued_at.0) {
+            return Ok(());
+        }
+        let age_ms = i128::from(time.0) - i128::from(issued_at.0);
+        let message =
+            format!("it was issued {age_ms} ms ago, expected -{MAX_LEAD_MS} to {max_age_ms}");
+        Err(Refusal::new(RefusalCode::StaleTime, message))
+    }
+
+    /// Nothing orders a command from before this era against those of the last one, so only the newest of those goes on.
+    fn check_rank(&self, setpoint: &Setpoint, rank: u64, time: MeshTime) -> Result<(), Refusal> {
+        let highest_rank = self.get_highest_rank();
+        let is_other_command = self.newest.is_some_and(|newest| {
+            newest.times.rank == rank && !newest.setpoint.value.has_same_command(setpoint)
+        });
+        let message = if rank < highest_rank || is_other_command {
+            "a later command has superseded it"
+        } else if rank > highest_rank && MeshTime::from_rank(rank).get_era() < time.get_era() {
+            "it was given before the fleet started again after a blackout"
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::new(RefusalCode::StaleSequence, message))
+    }
+
+    pub fn check_anchor(&self, order: &AnchorOrder) -> Result<(), Refusal> {
+        let time = self.get_usable_time(self.parameters.gateways)?;
+        if !self.has_quorum(self.parameters.gateways) {
+            let message = "a new anchor needs a gateway majority, and this gateway reaches none";
+            return Err(Refusal::new(RefusalCode::Unavailable, message));
+        }
+        if !FleetTime::PLAUSIBLE_RANGE.contains(&order.fleet_time) {
+            let message = format!(
+                "fleet_time_ms is {}, expected a time from 2025 to 2499",
+                order.fleet_time.0
+            );
+            return Err(Refusal::new(RefusalCode::InvalidRequest, message));
+        }
+        self.check_age(order.mesh_time, time)
     }
 
     /// Neither a clock, nor the setpoints' sequence, nor their rate can keep a stop out.
@@ -71,21 +176,27 @@ impl SubmissionContext<'_> {
         Ok(())
     }
 
-    /// Only a sequence from the fleet time voids the earlier setpoints that no gateway has seen yet, and no later ones.
+    /// Its rank must void the earlier setpoints, also those that no gateway has seen yet, and no later one.
     pub fn check_release(&self, release: &Release) -> Result<(), Refusal> {
-        if !self.has_fleet_time {
-            let message = "a release needs the fleet time, and this gateway reaches neither a gateway majority nor most sites since its machine started";
-            return Err(Refusal::new(RefusalCode::Unavailable, message));
+        let voters = self.newest.map(|newest| newest.setpoint.value.gateways);
+        let time = self.get_usable_time(voters.unwrap_or(self.parameters.gateways))?;
+        check_lead(release.sequence, time)?;
+        let (state, setpoint_rank) = (self.stops.state, self.setpoint_rank);
+        if !state.is_stopped || release.sequence.max(state.sequence) > setpoint_rank {
+            return Ok(());
         }
-        self.check_sequence_lead(release.sequence)?;
-        self.admission.admit_release(release.sequence)
+        let message = format!(
+            "sequence {} does not exceed the rank of a setpoint, {setpoint_rank}",
+            release.sequence
+        );
+        Err(Refusal::new(RefusalCode::StaleSequence, message))
     }
 
     /// A limit that has ended is a mistake of its sender, who would otherwise rely on it.
     pub fn check_limit(&self, order: &LimitOrder) -> Result<(), Refusal> {
         if order
             .limit
-            .has_ended(self.has_fleet_time.then_some(self.time))
+            .has_ended(self.stated.and_then(StatedTime::to_anchored_time))
         {
             let message = format!(
                 "ends_at_ms has passed; the fleet time is {} ms",
@@ -123,42 +234,6 @@ impl SubmissionContext<'_> {
         }
     }
 
-    pub fn check_sequence_lead(&self, sequence: u64) -> Result<(), Refusal> {
-        let highest_sequence = self.admission.get_highest_sequence();
-        let max_sequence = compute_max_sequence(self.time, highest_sequence);
-        if sequence <= max_sequence {
-            return Ok(());
-        }
-        let message = format!(
-            "sequence is {sequence}, expected the fleet time in microseconds and at most {max_sequence}"
-        );
-        Err(Refusal::new(RefusalCode::StaleTime, message))
-    }
-
-    /// A setpoint that is numbered by a wrong clock would outrank later ones once the links return.
-    pub fn check_setpoint_clock(&self, node: &Node, voters: GatewaySet) -> Result<(), Refusal> {
-        if node.has_established_time() || self.has_quorum(voters) {
-            return Ok(());
-        }
-        let message = "a setpoint needs the fleet time, and this gateway reaches neither a gateway majority nor most sites since its machine started";
-        Err(Refusal::new(RefusalCode::Unavailable, message))
-    }
-
-    /// While sequences are ahead, they count commands instead of time. Those that a gateway accepts without its
-    /// quorum would outrank later ones once the links return. A renewal adds too little for that.
-    pub fn check_setpoint_order(&self, sequence: u64, voters: GatewaySet) -> Result<(), Refusal> {
-        let highest_sequence = self.admission.get_highest_sequence();
-        if highest_sequence <= compute_max_sequence(self.time, 0)
-            || sequence.saturating_sub(highest_sequence) < SEQUENCE_STRIDE / 2
-            || self.admission.stop.is_stopped
-            || self.has_quorum(voters)
-        {
-            return Ok(());
-        }
-        let message = "a new setpoint needs a gateway majority while sequences are ahead of the fleet time, and this gateway reaches none";
-        Err(Refusal::new(RefusalCode::Unavailable, message))
-    }
-
     fn has_quorum(&self, voters: GatewaySet) -> bool {
         self.fresh_report
             .is_some_and(|report| report.gateways.is_majority_of(voters))
@@ -181,10 +256,9 @@ impl SubmissionContext<'_> {
     pub fn complete_refusal(&self, refusal: Refusal) -> Refusal {
         let report = self.fresh_report;
         Refusal {
-            highest_sequence: Some(self.admission.get_highest_sequence()),
-            highest_sequence_time_ms: (self.admission.get_highest_sequence_time())
-                .map(|time| time.0),
-            fleet_time_ms: refusal.fleet_time_ms.or(Some(self.time.0)),
+            highest_sequence: Some(self.compute_highest_sequence()),
+            ticket: self.build_ticket().map(Box::new),
+            fleet_time_ms: Some(self.time.0),
             holds_command: Some(report.is_some_and(|report| report.holds_command)),
             manifest_revision: Some(self.parameters.revision),
             gateway_mask: Some(self.parameters.gateways.0),
@@ -196,20 +270,21 @@ impl SubmissionContext<'_> {
     fn find_superseding_key(&self) -> Option<SignerKey> {
         match self.stops.find_newest_stop() {
             Some(stop) => Some(stop.operator_key),
-            None if self.stops.state.sequence == self.admission.get_highest_sequence() => {
-                self.stops.release_key
-            }
-            None => self.admission.watermark?.get_operator_key(),
+            None if self.stops.state.sequence == self.get_highest_rank() => self.stops.release_key,
+            None => (self
+                .newest
+                .filter(|newest| newest.times.rank == self.setpoint_rank))
+            .map(|newest| newest.setpoint.value.operator_key),
         }
     }
 
-    /// Returns whether the setpoint with `sequence`, which the node took at `submitted_at`, has reached a
+    /// Returns whether the setpoint with `times`, which the node took at `submitted_at`, has reached a
     /// component that may deliver it, or `None` while that is open. An earlier round proves nothing, because
     /// the links may have failed since.
     pub fn check_delivery(
         &self,
         node: &Node,
-        sequence: u64,
+        times: SetpointTimes,
         submitted_at: Instant,
     ) -> Option<bool> {
         let report = self.fresh_report;
@@ -220,7 +295,7 @@ impl SubmissionContext<'_> {
         let is_round_later = self
             .round_age
             .is_some_and(|age| age < self.now - submitted_at);
-        (is_round_later || node.has_quorum(self.now, node.list_setpoint_holders(sequence)))
+        (is_round_later || node.has_quorum(self.now, node.list_setpoint_holders(times)))
             .then_some(true)
     }
 
@@ -229,6 +304,7 @@ impl SubmissionContext<'_> {
             gateway: self.id.to_string(),
             sequence,
             fleet_time_ms: self.time.0,
+            ticket: self.build_ticket(),
             expires_in_ms: 0,
             unconfirmed_reason: None,
             manifest_revision: self.parameters.revision,
@@ -240,4 +316,15 @@ impl SubmissionContext<'_> {
                 .is_some_and(|report| report.gateways.is_majority_of(voters)),
         }
     }
+}
+
+/// A rank that is ahead would outrank the commands that other clients give after it.
+fn check_lead(rank: u64, time: MeshTime) -> Result<(), Refusal> {
+    let lead_ms = MeshTime::from_rank(rank).0.saturating_sub(time.0);
+    if lead_ms <= MAX_LEAD_MS {
+        return Ok(());
+    }
+    let message =
+        format!("sequence is {lead_ms} ms ahead of the time, expected at most {MAX_LEAD_MS}");
+    Err(Refusal::new(RefusalCode::StaleTime, message))
 }

@@ -61,6 +61,13 @@ impl DeadlineTimer {
     }
 }
 
+/// False on a host without a time service, and where a sandbox refuses the call.
+pub(crate) fn is_wall_clock_synchronized() -> bool {
+    // SAFETY: `timex` has only integers, and with `modes` of 0 the call only writes to it.
+    let state = unsafe { libc::adjtimex(&mut std::mem::zeroed()) };
+    !matches!(state, -1 | libc::TIME_ERROR)
+}
+
 /// `offset_path` is for tests: a file with the seconds to add.
 pub fn read_wall_clock(offset_path: Option<&Path>) -> FleetTime {
     let offset_s: f64 = offset_path

@@ -2,9 +2,11 @@
 //! simulator on virtual time.
 
 use nexbridge_battery::{Battery, BatteryEvent};
-use nexbridge_protocol::{ClockReading, MAX_DATAGRAM_LENGTH, Node, SavedClock, Transmit};
+use nexbridge_protocol::{
+    ClockReading, CommandState, MAX_DATAGRAM_LENGTH, Node, SavedClock, Transmit,
+};
 use nexbridge_types::battery::LearnedLimits;
-use nexbridge_types::{Instant, Service, Setpoint, Signed};
+use nexbridge_types::{Instant, Service};
 use std::ops::DerefMut;
 use std::time::Duration;
 
@@ -24,8 +26,8 @@ pub trait Machine {
     /// Follows every battery reading, whether or not `limits` have changed.
     fn save_limits(&mut self, limits: LearnedLimits);
 
-    /// Follows every new setpoint at a gateway. The next process passes it to [`Node::restore_setpoint`].
-    fn save_setpoint(&mut self, setpoint: Signed<Setpoint>);
+    /// Follows every change at a gateway. The next process passes it to [`Node::restore_command_state`].
+    fn save_command_state(&mut self, state: CommandState);
 }
 
 /// Everything that a pass acts on, apart from the node.
@@ -43,17 +45,17 @@ pub struct EventLoop {
     /// The earliest timeout of the services when they last ran.
     service_deadline: Option<Instant>,
     next_clock_reading_at: Instant,
-    saved_setpoint_sequence: Option<u64>,
+    saved_command_state: CommandState,
 }
 
 impl EventLoop {
     /// `node` must already hold the state that an earlier process saved.
     pub fn start(now: Instant, node: Node, machine: &mut impl Machine) -> Self {
         let mut event_loop = Self {
+            saved_command_state: node.get_command_state(),
             node,
             service_deadline: Some(now),
             next_clock_reading_at: now,
-            saved_setpoint_sequence: None,
         };
         event_loop.update_clock(now, machine);
         event_loop
@@ -96,7 +98,7 @@ impl EventLoop {
             }
         }
         self.send_datagrams(now, socket);
-        self.save_setpoint(now, machine);
+        self.save_command_state(machine);
         if self.node.has_service_events() || self.service_deadline.is_some_and(|time| now >= time) {
             self.node.drive_services(now, services);
             self.service_deadline = services
@@ -124,13 +126,12 @@ impl EventLoop {
         }
     }
 
-    fn save_setpoint(&mut self, now: Instant, machine: &mut impl Machine) {
+    fn save_command_state(&mut self, machine: &mut impl Machine) {
+        let state = self.node.get_command_state();
         if self.node.get_manifest().member.id.is_gateway()
-            && let Some(status) = self.node.get_setpoint(now)
-            && let sequence = status.setpoint.value.sequence
-            && self.saved_setpoint_sequence.replace(sequence) != Some(sequence)
+            && std::mem::replace(&mut self.saved_command_state, state) != state
         {
-            machine.save_setpoint(status.setpoint);
+            machine.save_command_state(state);
         }
     }
 

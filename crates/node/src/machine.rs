@@ -1,17 +1,16 @@
 //! Reads the machine's clocks for a node, and keeps the node's state in its data directory.
 
 use crate::Machine;
-use crate::clock::{read_uptime, read_wall_clock};
+use crate::clock::{is_wall_clock_synchronized, read_uptime, read_wall_clock};
 use crate::state_file::StateFile;
-use nexbridge_protocol::{ClockReading, Node, SavedClock};
+use nexbridge_protocol::{ClockReading, CommandState, Node, SavedClock};
 use nexbridge_types::battery::LearnedLimits;
-use nexbridge_types::{Setpoint, Signed};
 use std::path::{Path, PathBuf};
 
 const CLOCK_FILE_NAME: &str = "clock.json";
 /// Release 0.1.0 took gain errors for limits, so its `battery-limits.json` is not read.
 pub const LIMITS_FILE_NAME: &str = "learned-limits.json";
-const SETPOINT_FILE_NAME: &str = "setpoint.json";
+const COMMAND_FILE_NAME: &str = "commands.json";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// A wall clock that is further from fleet time is reported in the log.
 const MAX_SILENT_ERROR_MS: u64 = 5_000;
@@ -20,7 +19,7 @@ pub(crate) struct LocalMachine {
     clock_file: StateFile<SavedClock>,
     limits_file: StateFile<LearnedLimits>,
     limits: LearnedLimits,
-    setpoint_file: StateFile<Signed<Setpoint>>,
+    command_file: StateFile<CommandState>,
     offset_path: Option<PathBuf>,
     boot_id: u64,
 }
@@ -40,15 +39,13 @@ impl LocalMachine {
         let limits_file = StateFile::new(data_directory.join(LIMITS_FILE_NAME));
         let limits = limits_file.read_value().unwrap_or_default();
         node.restore_limits(limits);
-        let setpoint_file = StateFile::new(data_directory.join(SETPOINT_FILE_NAME));
-        if let Some(setpoint) = setpoint_file.read_value() {
-            node.restore_setpoint(setpoint);
-        }
+        let command_file = StateFile::new(data_directory.join(COMMAND_FILE_NAME));
+        node.restore_command_state(command_file.read_value().unwrap_or_default());
         Ok(Self {
             clock_file,
             limits_file,
             limits,
-            setpoint_file,
+            command_file,
             offset_path,
             // With a random id, every start counts as a boot.
             boot_id: read_boot_id().map_or_else(getrandom::u64, Ok)?,
@@ -62,6 +59,7 @@ impl Machine for LocalMachine {
             wall_time: read_wall_clock(self.offset_path.as_deref()),
             boot_id: self.boot_id,
             uptime_ms: read_uptime().as_millis() as u64,
+            is_synchronized: is_wall_clock_synchronized(),
         }
     }
 
@@ -73,8 +71,8 @@ impl Machine for LocalMachine {
         self.clock_file.write_value(&clock);
     }
 
-    fn save_setpoint(&mut self, setpoint: Signed<Setpoint>) {
-        self.setpoint_file.write_value(&setpoint);
+    fn save_command_state(&mut self, state: CommandState) {
+        self.command_file.write_value(&state);
     }
 
     fn save_limits(&mut self, limits: LearnedLimits) {

@@ -259,8 +259,6 @@ impl Command {
             self.unsent_event = Some(ServiceEvent::Round(RoundReport {
                 fleet_time: report.fleet_time,
                 is_time_provisional: report.is_time_provisional,
-                unverified_time: report.unverified_time,
-                site_clock_time: report.site_clock_time,
                 age: report.age,
                 initiator: report.initiator,
                 parent: report.parent,

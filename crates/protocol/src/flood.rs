@@ -1,21 +1,15 @@
 //! The newest signed setpoint, and its flooding to the neighbors.
 
-use crate::wire::frame::{Frame, SetpointId};
-use crate::wire::setpoint::CompactSetpoint;
+use crate::ranks::{Ranks, is_rank_ahead};
+use crate::wire::frame::Frame;
+use crate::wire::setpoint::{CompactSetpoint, SetpointId};
 use nexbridge_types::setpoint::{MAX_SETPOINT_LIFETIME_MS, MAX_SETPOINT_POWER};
 use nexbridge_types::signed::{Signable, is_valid_signature};
 use nexbridge_types::{
-    FleetParameters, FleetTime, GatewaySet, Instant, Power, Setpoint, Signed, StopState,
+    FleetParameters, GatewaySet, Instant, MeshTime, Power, Setpoint, SetpointTimes, Signed,
+    StopState,
 };
-use std::cmp::Ordering;
 use std::time::Duration;
-
-/// Honest nodes disagree about a setpoint's expiry by less than this, which covers unmeasured delays.
-const MAX_EXPIRY_ERROR: Duration = Duration::from_secs(1);
-/// The other neighbors' copies of a setpoint arrive within this time after the first. Its expiry is then final.
-const EXPIRY_CORRECTION_TIMEOUT: Duration = Duration::from_secs(3);
-/// Exceeds the lifetime of every setpoint that a gateway admits.
-const SUPERSESSION_DURATION_MS: u64 = 60_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SetpointError {
@@ -25,8 +19,12 @@ pub enum SetpointError {
     UnknownOperator,
     #[error("the setpoint's signature is invalid")]
     InvalidSignature,
-    #[error("sequence {sequence} does not exceed the newest sequence, {newest_sequence}")]
-    Stale { sequence: u64, newest_sequence: u64 },
+    #[error("a newer setpoint has superseded it")]
+    Stale,
+    #[error(
+        "the setpoint has no mesh times that a gateway vouches for, or they are ahead of this node's"
+    )]
+    InvalidTimes,
     #[error(
         "power must be within ±10 TW, lifetime_ms at most {MAX_SETPOINT_LIFETIME_MS}, and gateways a nonempty set"
     )]
@@ -36,7 +34,10 @@ pub enum SetpointError {
 #[derive(Clone, Debug)]
 pub struct SetpointStatus {
     pub setpoint: Signed<Setpoint>,
-    /// Zero once the setpoint has expired.
+    pub times: SetpointTimes,
+    /// Whether a stop, a release or the floor voids it.
+    pub is_void: bool,
+    /// Zero once the setpoint has expired, and while the node has no mesh time.
     pub remaining_lifetime: Duration,
 }
 
@@ -55,9 +56,9 @@ impl PeerFloodState {
         }
     }
 
-    /// Whether the neighbor has acknowledged a setpoint with at least `sequence`.
-    pub fn holds_sequence(&self, sequence: u64) -> bool {
-        self.held.is_some_and(|id| id.sequence >= sequence)
+    /// Whether the neighbor has acknowledged the setpoint with `times`, or a later one.
+    pub fn holds_setpoint(&self, times: SetpointTimes) -> bool {
+        self.held.is_some_and(|id| id.times >= times)
     }
 
     pub fn repeat_frame(&mut self) {
@@ -67,19 +68,15 @@ impl PeerFloodState {
 
 struct HeldSetpoint {
     signed: Signed<Setpoint>,
-    /// See [`CompactSetpoint::extension`].
-    extension: Vec<u8>,
+    compact: CompactSetpoint,
     id: SetpointId,
-    accepted_at: Instant,
-    /// By the lifetime that the neighbors state. It omits the time that a copy has spent in queues.
-    expires_at: Instant,
 }
 
 #[derive(Default)]
 pub struct Flood {
     pub stop: StopState,
     /// That of the newest setpoint when the node was stopped.
-    sequence_at_stop: u64,
+    rank_at_stop: u64,
     /// The `stop.sequence` of the gateway that starts the epochs, while that is stopped. It also stops a site that
     /// cannot verify the stop yet, unless the site has a later release.
     pub announced_stop_sequence: Option<u64>,
@@ -87,60 +84,90 @@ pub struct Flood {
     /// The gateway sets of superseded setpoints, with the time until which a node that has missed
     /// the newer ones may still apply them.
     earlier_quorums: Vec<(GatewaySet, Instant)>,
-    /// A reading of the fleet clock, and when it was taken.
-    pub clock: Option<(FleetTime, Instant)>,
-    /// Whether most sites have used the time of `clock`.
-    pub is_clock_established: bool,
-    /// The newest setpoint of this gateway's previous process, until the node holds any.
-    stored: Option<Signed<Setpoint>>,
-    /// When the latest setpoint that the node has dropped with its key was issued.
-    dropped_time: Option<FleetTime>,
-    /// As the gateway that starts the epochs states it. Setpoints that were issued earlier have expired.
-    pub superseded_before: Option<FleetTime>,
-}
-
-/// Returns the lifetime that `setpoint` has left at `time`. A node that introduces a setpoint into the mesh must
-/// state no more, because a node without the fleet time knows only the lifetime that its neighbors state.
-fn compute_remaining_ms(setpoint: &Setpoint, time: FleetTime) -> u32 {
-    let age_ms = time.0.saturating_sub(setpoint.issued_at.0);
-    u64::from(setpoint.lifetime_ms).saturating_sub(age_ms) as u32
+    /// A reading of the mesh time, and when it was taken.
+    pub clock: Option<(MeshTime, Instant)>,
+    pub ranks: Ranks,
+    has_dropped_setpoint: bool,
+    /// The results of `has_setpoint` and `get_commanded_power` that the controller has been told of.
+    reported_effect: (bool, Option<Power>),
 }
 
 impl Flood {
     pub fn get_status(&self, now: Instant) -> Option<SetpointStatus> {
         self.newest.as_ref().map(|held| SetpointStatus {
             setpoint: held.signed.clone(),
+            times: held.id.times,
+            is_void: !self.permits_newest(),
             remaining_lifetime: self.compute_expiry(held) - now,
         })
     }
 
-    /// The signed times cover any delay. The stated lifetime covers a fleet time that is unknown or set back.
+    pub fn get_time(&self) -> Option<MeshTime> {
+        self.clock.map(|(time, _)| time)
+    }
+
     fn compute_expiry(&self, held: &HeldSetpoint) -> Instant {
-        let setpoint = &held.signed.value;
-        if Some(setpoint.issued_at) < self.superseded_before {
-            return held.accepted_at;
-        }
-        let end_ms = (setpoint.issued_at.0).saturating_add(setpoint.lifetime_ms.into());
-        self.clock.map_or(held.expires_at, |(time, read_at)| {
-            let remaining = Duration::from_millis(end_ms.saturating_sub(time.0));
-            (read_at + remaining.min(held.expires_at - read_at)).min(held.expires_at)
+        let end_ms =
+            (held.id.times.issued_at.0).saturating_add(held.signed.value.lifetime_ms.into());
+        self.clock.map_or(Instant::default(), |(time, read_at)| {
+            read_at + Duration::from_millis(end_ms.saturating_sub(time.0))
         })
     }
 
-    /// Takes the newest setpoint of an earlier process. It commands nothing unless an older one appears.
-    pub fn restore_setpoint(&mut self, signed: Signed<Setpoint>) {
-        self.stored = Some(signed);
+    fn get_newest_rank(&self) -> u64 {
+        self.newest.as_ref().map_or(0, |held| held.id.times.rank)
     }
 
-    /// Whether the fleet has been given a setpoint that no stop or release voids.
+    fn discard_rank_ahead(&self, rank: u64) -> u64 {
+        if is_rank_ahead(rank, self.get_time()) {
+            0
+        } else {
+            rank
+        }
+    }
+
+    /// Returns the lowest rank that neither the floor nor a release voids.
+    fn get_min_rank(&self) -> u64 {
+        (self.ranks.get_floor(self.get_time())).max(self.discard_rank_ahead(self.stop.sequence))
+    }
+
+    pub fn get_highest_rank(&self) -> u64 {
+        let confirmed_rank = self.discard_rank_ahead(self.ranks.state.confirmed_rank);
+        confirmed_rank
+            .max(self.ranks.get_floor(self.get_time()))
+            .max(self.get_newest_rank())
+    }
+
+    /// For a gateway that holds the command. What it has taken while it was cut off has superseded nothing.
+    pub fn confirm_newest_rank(&mut self) {
+        self.ranks
+            .confirm_rank(self.get_newest_rank(), self.get_time());
+    }
+
+    fn permits_newest(&self) -> bool {
+        self.newest.is_some()
+            && !self.stop.is_stopped
+            && self.get_newest_rank() >= self.get_min_rank()
+    }
+
+    /// Whether the fleet has been given a setpoint that no stop, release or floor voids.
     pub fn has_setpoint(&self) -> bool {
-        (self.newest.as_ref()).is_some_and(|held| self.stop.permits_setpoint(held.id.sequence))
-            && self.announced_stop_sequence < Some(self.stop.sequence)
+        self.permits_newest() && self.announced_stop_sequence < Some(self.stop.sequence)
+    }
+
+    /// Returns whether the command has changed since the last call.
+    pub fn take_clock_effect(&mut self, now: Instant) -> bool {
+        let effect = (self.has_setpoint(), self.get_commanded_power(now));
+        std::mem::replace(&mut self.reported_effect, effect) != effect
     }
 
     pub fn apply_stop(&mut self, state: StopState) {
         if !self.stop.is_stopped {
-            self.sequence_at_stop = self.newest.as_ref().map_or(0, |held| held.id.sequence);
+            self.rank_at_stop = self.get_newest_rank();
+        } else if !state.is_stopped && is_rank_ahead(state.sequence, self.get_time()) {
+            // A release of another era hides the rank of this one.
+            self.ranks
+                .raise_floor(self.rank_at_stop + 1, self.get_time());
         }
         self.stop = state;
     }
@@ -149,9 +176,9 @@ impl Flood {
     /// others have a release which this node lacks.
     pub fn may_be_active(&self, now: Instant) -> bool {
         self.newest.as_ref().is_some_and(|held| {
-            let follows_stop =
-                held.id.sequence > self.sequence_at_stop && now < self.compute_expiry(held);
-            held.id.sequence >= self.stop.sequence && (!self.stop.is_stopped || follows_stop)
+            let rank = held.id.times.rank;
+            let follows_stop = rank > self.rank_at_stop && now < self.compute_expiry(held);
+            rank >= self.get_min_rank() && (!self.stop.is_stopped || follows_stop)
         })
     }
 
@@ -172,7 +199,8 @@ impl Flood {
     }
 
     /// Whether a component with the gateways `present` may deliver the command. It needs a majority
-    /// under every setpoint that may still be in force somewhere.
+    /// under every setpoint that may still be in force somewhere. A provisional time ends as soon as the manifest's
+    /// majority meets, so it holds the command only for a setpoint that names other gateways.
     pub fn has_quorum(
         &self,
         now: Instant,
@@ -183,8 +211,10 @@ impl Flood {
             .newest
             .as_ref()
             .filter(|held| now < self.compute_expiry(held));
-        present
-            .is_majority_of(newest.map_or(parameters.gateways, |held| held.signed.value.gateways))
+        (newest.is_some() || self.get_time().is_none_or(MeshTime::is_established))
+            && present.is_majority_of(
+                newest.map_or(parameters.gateways, |held| held.signed.value.gateways),
+            )
             && self
                 .earlier_quorums
                 .iter()
@@ -195,39 +225,18 @@ impl Flood {
         self.newest.as_ref().is_none_or(|held| id > held.id)
     }
 
-    /// Accepts a setpoint from the operator. Repeating the newest one succeeds and renews nothing.
-    pub fn submit(
-        &mut self,
-        now: Instant,
-        time: Option<FleetTime>,
-        signed: Signed<Setpoint>,
-        parameters: &FleetParameters,
-    ) -> Result<(), SetpointError> {
-        let sequence = signed.value.sequence;
-        if (self.newest.as_ref()).is_none_or(|held| held.id.sequence < sequence) {
-            let remaining_ms = compute_remaining_ms(&signed.value, time.unwrap_or_default());
-            self.accept(now, signed.clone(), &[], remaining_ms, parameters)?;
-        }
-        match self.newest.as_ref().filter(|held| held.signed != signed) {
-            Some(held) => Err(SetpointError::Stale {
-                sequence,
-                newest_sequence: held.id.sequence,
-            }),
-            None => Ok(()),
-        }
-    }
-
-    /// Verifies a setpoint for which `is_new` holds, and makes it the newest, unless the stored one is newer.
+    /// Verifies a setpoint, which `compact` encodes, and makes it the newest.
     pub fn accept(
         &mut self,
         now: Instant,
         signed: Signed<Setpoint>,
-        extension: &[u8],
-        remaining_lifetime_ms: u32,
+        compact: &CompactSetpoint,
         parameters: &FleetParameters,
     ) -> Result<(), SetpointError> {
         let setpoint = &signed.value;
-        let signed_bytes = [&setpoint.to_signed_bytes(), extension].concat();
+        let id = (compact.get_id().filter(|id| !self.is_ahead(*id)))
+            .ok_or(SetpointError::InvalidTimes)?;
+        let signed_bytes = [&setpoint.to_signed_bytes()[..], &compact.extension].concat();
         if setpoint.fleet_id != parameters.fleet_id {
             return Err(SetpointError::WrongFleet);
         } else if !parameters.operator_keys.contains(&setpoint.operator_key) {
@@ -237,122 +246,55 @@ impl Flood {
             || setpoint.gateways == GatewaySet::default()
         {
             return Err(SetpointError::OutOfRange);
+        } else if !self.is_new(id) {
+            return Err(SetpointError::Stale);
         } else if !is_valid_signature(signed_bytes, signed.signature, &setpoint.operator_key) {
             return Err(SetpointError::InvalidSignature);
+        } else if !compact.is_conversion_valid(parameters) {
+            return Err(SetpointError::InvalidTimes);
         }
-        let mut remaining_lifetime = Duration::from_millis(remaining_lifetime_ms.into());
-        // Otherwise a false lifetime would interrupt the power at each renewal, until a peer corrects it.
-        if let Some(old) = &self.newest
-            && old.signed.value.power == setpoint.power
-            && old.signed.value.lifetime_ms <= setpoint.lifetime_ms
-        {
-            remaining_lifetime = remaining_lifetime.max(old.expires_at - now);
-        }
-        let expires_at =
-            now + remaining_lifetime.min(Duration::from_millis(setpoint.lifetime_ms.into()));
+        let compact = compact.clone();
         if let Some(old) = self.newest.replace(HeldSetpoint {
-            id: SetpointId::from(&signed),
             signed,
-            extension: extension.to_vec(),
-            accepted_at: now,
-            expires_at,
+            compact,
+            id,
         }) {
+            let (gateways, expires_at) = (old.signed.value.gateways, self.compute_expiry(&old));
             self.earlier_quorums.retain(|(_, until)| now < *until);
-            match self
-                .earlier_quorums
-                .iter_mut()
-                .find(|(voters, _)| *voters == old.signed.value.gateways)
-            {
-                Some((_, until)) => *until = old.expires_at.max(*until),
-                None => self
-                    .earlier_quorums
-                    .push((old.signed.value.gateways, old.expires_at)),
+            match (self.earlier_quorums.iter_mut()).find(|(voters, _)| *voters == gateways) {
+                Some((_, until)) => *until = expires_at.max(*until),
+                None => self.earlier_quorums.push((gateways, expires_at)),
             }
         }
-        if let Some(stored) = self
-            .stored
-            .take()
-            .filter(|stored| self.is_new(stored.into()))
-        {
-            let issued_at = stored.value.issued_at;
-            // A provisional time may be slow, and then understates the age.
-            let lifetime_ms = (self.clock)
-                .map(|(time, read_at)| FleetTime(time.0 + (now - read_at).as_millis() as u64))
-                .filter(|time| self.is_clock_established && issued_at <= *time)
-                .map_or(0, |time| compute_remaining_ms(&stored.value, time));
-            if self.accept(now, stored, &[], lifetime_ms, parameters)
-                == Err(SetpointError::UnknownOperator)
-            {
-                self.record_dropped_time(issued_at);
-            }
-        }
+        self.take_clock_effect(now);
         Ok(())
     }
 
-    /// Compares a peer's expiry of the setpoint `id` with this node's, and adopts a later one. No signature
-    /// covers `remaining_lifetime_ms`, so one relay could otherwise end the command for all nodes behind it.
-    pub fn merge_expiry(
-        &mut self,
-        now: Instant,
-        id: SetpointId,
-        remaining_lifetime_ms: u32,
-    ) -> Ordering {
-        let is_correctable = |held: &&mut HeldSetpoint| {
-            held.id == id && now - held.accepted_at <= EXPIRY_CORRECTION_TIMEOUT
-        };
-        let Some(held) = self.newest.as_mut().filter(is_correctable) else {
-            return Ordering::Equal;
-        };
-        let lifetime = Duration::from_millis(held.signed.value.lifetime_ms.into());
-        let peer_expiry = (now + Duration::from_millis(remaining_lifetime_ms.into()))
-            .min(held.accepted_at + lifetime);
-        if peer_expiry - held.expires_at.max(now) > MAX_EXPIRY_ERROR {
-            held.expires_at = peer_expiry;
-            Ordering::Greater
-        } else if held.expires_at - peer_expiry > MAX_EXPIRY_ERROR {
-            Ordering::Less
-        } else {
-            Ordering::Equal
-        }
+    fn is_ahead(&self, id: SetpointId) -> bool {
+        is_rank_ahead(
+            id.times.rank.max(id.times.issued_at.to_rank()),
+            self.get_time(),
+        )
     }
 
-    /// Drops the newest setpoint if its key has been revoked, so that a stolen key cannot block the
-    /// fleet with a huge sequence. Returns whether it did.
-    pub fn drop_revoked_setpoint(&mut self, parameters: &FleetParameters) -> bool {
-        let is_revoked = |held: &mut HeldSetpoint| {
-            !(parameters.operator_keys).contains(&held.signed.value.operator_key)
-        };
-        let Some(held) = self.newest.take_if(is_revoked) else {
-            return false;
-        };
-        self.record_dropped_time(held.signed.value.issued_at);
-        true
-    }
-
-    fn record_dropped_time(&mut self, issued_at: FleetTime) {
-        let time = self
-            .clock
-            .map_or(issued_at, |(time, _)| time.min(issued_at));
-        self.dropped_time = Some(time);
-        // An earlier setpoint can arrive before the next announcement does.
-        self.superseded_before = self.superseded_before.max(self.dropped_time);
-    }
-
-    /// Returns the `superseded_before` for a gateway to announce. The signature of a revoked key can no longer
-    /// show that its setpoint has replaced the earlier ones.
-    pub fn find_supersession_time(&self, time: FleetTime) -> Option<FleetTime> {
-        let recent = FleetTime(time.0.saturating_sub(SUPERSESSION_DURATION_MS))..=time;
-        let times = self.dropped_time.into_iter().chain(self.superseded_before);
-        times.filter(|time| recent.contains(time)).max()
+    /// Drops the newest setpoint if its key has been revoked, or if it is ahead of a time that the node has taken
+    /// since. Returns whether it did.
+    pub fn drop_invalid_setpoint(&mut self, parameters: &FleetParameters) -> bool {
+        let is_invalid = self.newest.as_ref().is_some_and(|held| {
+            self.is_ahead(held.id)
+                || !(parameters.operator_keys).contains(&held.signed.value.operator_key)
+        });
+        self.has_dropped_setpoint |= is_invalid;
+        self.newest.take_if(|_| is_invalid).is_some()
     }
 
     /// Whether every datagram must tell the neighbor that this node holds no setpoint.
     pub fn needs_setpoint(&self) -> bool {
-        self.dropped_time.is_some() && self.newest.is_none()
+        self.has_dropped_setpoint && self.newest.is_none()
     }
 
     /// Takes a peer's statement that it holds the setpoint `id`. One that this node has not verified may
-    /// be of a revoked key, and then says nothing about the later setpoints with lower sequences.
+    /// be of a revoked key, and then says nothing about the later setpoints with lower ranks.
     pub fn handle_acknowledgement(&self, peer: &mut PeerFloodState, id: SetpointId) {
         if !self.is_new(id) {
             peer.held = peer.held.max(Some(id));
@@ -371,122 +313,16 @@ impl Flood {
     }
 
     /// Returns the setpoint, or an acknowledgement if the peer already holds it.
-    pub fn poll_frame(
-        &self,
-        arrival: Instant,
-        peer: &mut PeerFloodState,
-    ) -> Option<Frame<'static>> {
+    pub fn poll_frame(&self, peer: &mut PeerFloodState) -> Option<Frame<'static>> {
         let held = self
             .newest
             .as_ref()
             .filter(|held| peer.told != Some(held.id))?;
         peer.told = Some(held.id);
         Some(if self.is_awaiting_reply(peer) {
-            Frame::Setpoint {
-                setpoint: CompactSetpoint::new(&held.signed, &held.extension),
-                remaining_lifetime_ms: (held.expires_at - arrival).as_millis() as u32,
-            }
+            Frame::Setpoint(held.compact.clone())
         } else {
             Frame::SetpointAcknowledgement(held.id)
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest, build_setpoint};
-
-    fn get_stated_lifetime_ms(flood: &Flood, now: Instant) -> u32 {
-        let Some(Frame::Setpoint {
-            remaining_lifetime_ms,
-            ..
-        }) = flood.poll_frame(now, &mut PeerFloodState::default())
-        else {
-            panic!("the frame is no setpoint");
-        };
-        remaining_lifetime_ms
-    }
-
-    #[test]
-    fn gateway_states_only_the_lifetime_that_a_submitted_setpoint_has_left() {
-        let setpoint = build_setpoint(1, 0);
-        let (mut flood, time) = (Flood::default(), FleetTime(setpoint.issued_at.0 + 7_000));
-        let (now, signed) = (Instant(1_000_000), Signed::new(setpoint, &OPERATOR_SECRET));
-        flood
-            .submit(now, Some(time), signed, &build_manifest(0).parameters)
-            .unwrap();
-        assert_eq!(get_stated_lifetime_ms(&flood, now), 3_000);
-    }
-
-    #[test]
-    fn restarted_gateway_states_only_the_lifetime_that_its_stored_setpoint_has_left() {
-        let sign_setpoint = |sequence, power_w| {
-            let setpoint = Setpoint {
-                power: Power(power_w),
-                ..build_setpoint(sequence, 50_000)
-            };
-            Signed::new(setpoint, &OPERATOR_SECRET)
-        };
-        for (time_ms, is_clock_established, expected_ms) in [
-            (56_000, true, 3_000),
-            (70_000, true, 0),
-            (40_000, true, 0),
-            (51_000, false, 0),
-        ] {
-            let mut flood = Flood {
-                clock: Some((FleetTime(time_ms), Instant(0))),
-                is_clock_established,
-                ..Flood::default()
-            };
-            flood.restore_setpoint(sign_setpoint(2, 2));
-            let (now, parameters) = (Instant(1_000_000), build_manifest(0).parameters);
-            (flood.accept(now, sign_setpoint(1, 1), &[], 0, &parameters)).unwrap();
-            assert_eq!(get_stated_lifetime_ms(&flood, now), expected_ms);
-        }
-    }
-
-    /// A known issue: the setpoint is dropped while the fleet time is 60 s fast, and the time then steps back.
-    #[test]
-    #[should_panic(expected = "it ends the setpoints of the following minute")]
-    fn key_removal_under_a_fast_time_ends_no_later_setpoint() {
-        let mut flood = Flood {
-            clock: Some((FleetTime(160_000), Instant(0))),
-            ..Flood::default()
-        };
-        flood.record_dropped_time(FleetTime(159_000));
-        flood.clock = Some((FleetTime(105_000), Instant(5_000_000)));
-        let time = flood.find_supersession_time(FleetTime(160_000));
-        assert!(
-            time <= Some(FleetTime(105_000)),
-            "it ends the setpoints of the following minute"
-        );
-    }
-
-    #[test]
-    fn peer_extends_an_expiry_only_on_arrival_and_within_the_signed_lifetime() {
-        let signed = Signed::new(build_setpoint(1, 0), &OPERATOR_SECRET);
-        let (id, parameters) = (SetpointId::from(&signed), build_manifest(0).parameters);
-        for (first_ms, delay_ms, second_ms, expected_order, expected_ms) in [
-            (0, 100, 9_900, Ordering::Greater, 9_900),
-            (0, 100, u32::MAX, Ordering::Greater, 9_900),
-            (10_000, 100, 0, Ordering::Less, 9_900),
-            (10_000, 2_000, 10_000, Ordering::Equal, 8_000),
-            (10_000, 10_000, 10_000, Ordering::Equal, 0),
-            (0, 3_001, 10_000, Ordering::Equal, 0),
-        ] {
-            let mut flood = Flood::default();
-            flood
-                .accept(Instant(0), signed.clone(), &[], first_ms, &parameters)
-                .unwrap();
-            let now = Instant(0) + Duration::from_millis(delay_ms);
-            let order = flood.merge_expiry(now, id, second_ms);
-            let remaining_ms = flood
-                .get_status(now)
-                .unwrap()
-                .remaining_lifetime
-                .as_millis();
-            assert_eq!((order, remaining_ms), (expected_order, expected_ms));
-        }
     }
 }

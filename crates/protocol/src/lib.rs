@@ -12,17 +12,19 @@ mod fleet_clock;
 mod flood;
 mod link;
 mod node;
+mod ranks;
 mod ratio;
 mod rounds;
 pub mod wire;
 
 pub use counters::Counters;
 pub use event_log::EventLog;
-pub use fleet_clock::{ClockReading, SavedClock, TimeHint, TimeSource};
+pub use fleet_clock::{ClockReading, ClockVote, SavedClock, StatedTime, TimeHint, UtcOffset};
 pub use flood::{SetpointError, SetpointStatus};
 #[cfg(feature = "frame-filter")]
 pub use node::FrameFilter;
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};
+pub use ranks::{CommandState, is_rank_ahead};
 pub use rounds::{EpochSums, SumHistory, SumRecord};
 pub use rounds::{EpochTap, EpochTapEvent};
 pub use wire::MAX_DATAGRAM_LENGTH;

@@ -197,7 +197,7 @@ fn build_status(
     let observations = observer.get_observations();
     let setpoint = node
         .get_setpoint(now)
-        .filter(|status| !status.remaining_lifetime.is_zero());
+        .filter(|status| !status.is_void && !status.remaining_lifetime.is_zero());
     let links = node.get_link_statuses().into_iter().map(|link| LinkReport {
         peer: link.peer.to_string(),
         is_up: link.is_up,

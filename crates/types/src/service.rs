@@ -120,16 +120,10 @@ impl SustainedPeriod {
 /// The totals of one finished dispatch epoch, as one node sees them. It contains no charge level.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RoundReport {
-    /// `None` until the node has had a time that a gateway signed.
+    /// `None` until the node has had a time that a gateway signed, and at a site while that time is provisional.
     pub fleet_time: Option<FleetTime>,
-    /// Whether `fleet_time` rests on a few clocks, so that it may still be corrected by any amount.
+    /// Whether a gateway has signed a time without an anchor, which may still be corrected by any amount.
     pub is_time_provisional: bool,
-    /// Replaces `fleet_time` at a site that has only a provisional time, and either no clock that could
-    /// contradict it or a wall clock that is ahead of it.
-    pub unverified_time: Option<FleetTime>,
-    /// At a gateway whose time is provisional, the latest time that most of the entry sites' own clocks have
-    /// reached. `None` if all of those were reset.
-    pub site_clock_time: Option<FleetTime>,
     /// Time since the epoch started, which is the age of the totals.
     pub age: Duration,
     /// The age at which results usually arrive on this mesh.
@@ -226,7 +220,7 @@ pub enum ServiceEvent {
     Total(RoundReport),
     /// The node has no usable result, so its battery idles.
     RoundExpired,
-    /// The fleet time that gateways have signed, about once a second while the node has no recent result.
+    /// The anchored fleet time, about once a second while the node has no recent result.
     TimeEstimate(FleetTime),
     /// About once a second at a site. `None` if the battery does not answer.
     Battery(Option<BatteryReading>),

@@ -2,7 +2,7 @@
 
 use crate::keys::SignerKey;
 use crate::signed::Signable;
-use crate::{FleetTime, GatewaySet, Power};
+use crate::{GatewaySet, MeshTime, Power};
 use serde::{Deserialize, Serialize};
 
 pub const MAX_SETPOINT_LIFETIME_MS: u32 = 3_600_000;
@@ -12,16 +12,41 @@ pub const MAX_SETPOINT_POWER: Power = Power(10_000_000_000_000);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Setpoint {
     pub fleet_id: [u8; 16],
-    /// A node applies a setpoint only if this exceeds the sequence of every setpoint that it has seen.
+    /// The time at which the command was given, in microseconds of the clock of `issued_at_ms`. The highest one wins.
     pub sequence: u64,
     pub power: Power,
-    pub issued_at: FleetTime,
-    /// Validity from `issued_at`, or from the submission to a gateway if that is earlier. Forwarding never renews it.
+    /// The time of signing: a mesh time, or a fleet time, which the accepting gateway converts.
+    pub issued_at_ms: u64,
+    /// Validity from `issued_at_ms`.
     pub lifetime_ms: u32,
     /// A component delivers the command only if it contains a majority of these gateways.
     pub gateways: GatewaySet,
     /// One of the manifest's `operator_keys`.
     pub operator_key: SignerKey,
+}
+
+/// A setpoint's position on the mesh time. A renewal has the same `rank` and a later `issued_at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SetpointTimes {
+    pub rank: u64,
+    pub issued_at: MeshTime,
+}
+
+impl SetpointTimes {
+    /// Returns `None` if the signed fields are fleet times.
+    pub fn from_signed_fields(sequence: u64, issued_at_ms: u64) -> Option<Self> {
+        let issued_at = MeshTime(issued_at_ms);
+        (issued_at.get_era() >= MeshTime::PROVISIONAL_ERA).then_some(Self {
+            rank: sequence,
+            issued_at,
+        })
+    }
+}
+
+impl Setpoint {
+    pub fn has_same_command(&self, other: &Self) -> bool {
+        (self.power, self.operator_key) == (other.power, other.operator_key)
+    }
 }
 
 impl Signable for Setpoint {

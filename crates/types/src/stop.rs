@@ -6,16 +6,9 @@ use serde::{Deserialize, Serialize};
 /// The default is that of a fleet that has never been stopped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StopState {
-    /// The highest of all releases, which share the setpoints' sequence space.
+    /// The highest rank of a release. Setpoints with a lower one stay void.
     pub sequence: u64,
     pub is_stopped: bool,
-}
-
-impl StopState {
-    /// Whether a setpoint with `sequence` may be delivered. A release revives no earlier setpoint.
-    pub fn permits_setpoint(self, sequence: u64) -> bool {
-        !self.is_stopped && sequence >= self.sequence
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

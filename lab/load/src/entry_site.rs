@@ -51,6 +51,7 @@ fn run_node(mut node: Node, mut service: EntryService, socket: &UdpSocket) -> io
                 wall_time: read_wall_clock(None),
                 boot_id: 0,
                 uptime_ms: now.0 / 1_000,
+                is_synchronized: false,
             };
             node.handle_clock_reading(now, reading);
         }

@@ -58,21 +58,17 @@ fn describe_datagram(datagram: CapturedDatagram) -> Value {
 fn describe_frame(frame: &Frame) -> Value {
     match frame {
         Frame::Epoch(frame) => describe_epoch_frame(frame),
-        Frame::Setpoint {
-            setpoint,
-            remaining_lifetime_ms,
-        } => json!({
+        Frame::Setpoint(setpoint) => json!({
             "type": "setpoint",
             "sequence": setpoint.sequence,
             "power_w": setpoint.power.0,
-            "remaining_lifetime_ms": remaining_lifetime_ms,
         }),
         Frame::Mean(frame) => describe_mix_frame("mean", frame),
         Frame::Diffusion(frame) => describe_mix_frame("diffusion", frame),
-        Frame::TimeHint(hint) => json!({ "type": "time_hint", "fleet_time_ms": hint.time.0 }),
-        Frame::SiteClock(time) => json!({ "type": "site_clock", "fleet_time_ms": time.0 }),
+        Frame::TimeHint(hint) => json!({ "type": "time_hint", "hint": hint }),
+        Frame::CommandState(state) => json!({ "type": "command_state", "state": state }),
         Frame::SetpointAcknowledgement(id) => {
-            json!({ "type": "setpoint_acknowledgement", "sequence": id.sequence })
+            json!({ "type": "setpoint_acknowledgement", "sequence": id.times.rank })
         }
         Frame::SetpointRequest => json!({ "type": "setpoint_request" }),
         Frame::SetpointCopyRequest => json!({ "type": "setpoint_copy_request" }),
@@ -119,7 +115,7 @@ fn describe_epoch_frame(frame: &EpochFrame) -> Value {
             "initiator": announcement.statement.initiator.to_string(),
             "lane_exponent": announcement.statement.unit_exponent,
             "age_ms": announcement.age.as_millis(),
-            "fleet_time_ms": announcement.statement.time.map(|time| time.0),
+            "fleet_time_ms": announcement.statement.time.map(|stated| stated.to_fleet_time().0),
             "result": announcement.statement.get_lease().map(|lease| lease.result).map(|result| json!({
                 "sequence": result.sequence,
                 "gateways": result.gateways.0,

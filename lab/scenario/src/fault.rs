@@ -69,7 +69,6 @@ pub enum FaultAction {
     /// The site adds `value` seconds (default 0.7) to the age of the announcements that it relays.
     LieAge,
     /// The site relays every setpoint as expired.
-    LieLifetime,
     /// The site starts epochs with forged results.
     LieResult,
     /// The site announces a time `value` seconds ahead (default 3,600).

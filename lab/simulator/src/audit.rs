@@ -1,6 +1,5 @@
 //! Invariants that only full knowledge reveals: exact sums, and the age and order of setpoints.
 
-use crate::operator::get_submission_time;
 use crate::sum_audit::EpochRecord;
 use crate::world::World;
 use nexbridge_protocol::wire::announcement::EpochId;
@@ -152,17 +151,18 @@ impl HostAudit {
         audit: &mut Audit,
     ) {
         let (setpoint, time_s) = (&status.setpoint.value, world.time_base.to_seconds(now));
-        let previous_sequence = std::mem::replace(&mut self.applied_sequence, setpoint.sequence);
-        if setpoint.sequence < previous_sequence {
+        let previous_sequence = std::mem::replace(&mut self.applied_sequence, status.times.rank);
+        if status.times.rank < previous_sequence {
             audit.record_violation(format!(
                 "setpoint_order: site {id} applies sequence {} after {previous_sequence} at {time_s} s",
                 setpoint.sequence
             ));
         }
-        let wall_time = world.time_base.read_wall_clock(now, 0.0);
-        let local_expiry_ms = wall_time.0 + status.remaining_lifetime.as_millis() as u64;
-        let excess_ms = local_expiry_ms
-            .saturating_sub(get_submission_time(setpoint).0 + u64::from(setpoint.lifetime_ms));
+        let Some(&submitted_at) = world.submission_times.get(&setpoint.sequence) else {
+            return;
+        };
+        let held_ms = (now + status.remaining_lifetime - submitted_at).as_millis() as u64;
+        let excess_ms = held_ms.saturating_sub(setpoint.lifetime_ms.into());
         if !status.remaining_lifetime.is_zero() && excess_ms > MAX_LIFETIME_ERROR_MS {
             audit.record_violation(format!(
                 "setpoint_expiry: at {time_s} s, site {id} holds sequence {} for {excess_ms} ms beyond its lifetime",

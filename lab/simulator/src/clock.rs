@@ -57,6 +57,7 @@ impl HostClock {
             wall_time: time_base.read_wall_clock(now, self.wall_offset_s),
             boot_id: self.boot_count,
             uptime_ms: (now - self.booted_at).as_millis() as u64,
+            is_synchronized: false,
         }
     }
 }

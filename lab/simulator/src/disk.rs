@@ -1,22 +1,17 @@
 //! One host's data directory, and the faults that replace it.
 
 use crate::ledger::Ledger;
-use nexbridge_commands::Watermark;
-use nexbridge_protocol::SavedClock;
+use nexbridge_protocol::{CommandState, SavedClock};
 use nexbridge_scenario::DiskState;
 use nexbridge_settlement::gateway::MemoryStore;
 use nexbridge_settlement::rows::LedgerRows;
 use nexbridge_types::battery::LearnedLimits;
-use nexbridge_types::{Setpoint, Signed};
 use std::collections::VecDeque;
 
 #[derive(Clone, Default)]
 pub struct DataDirectory {
     pub ledger: Ledger,
-    /// A gateway's protection against replayed setpoints.
-    pub watermark: Option<Watermark>,
-    /// A gateway's newest setpoint.
-    pub setpoint: Option<Box<Signed<Setpoint>>>,
+    pub command_state: CommandState,
     /// A gateway's log. A running process holds it.
     pub pool: MemoryStore,
     pub clock: Option<SavedClock>,

@@ -201,7 +201,6 @@ impl Host {
         if let Some(process) = &mut self.process {
             let filter = self.liar.build_filter(self.id, &self.manifest.parameters);
             process.event_loop.node.set_frame_filter(filter);
-            (process.event_loop.node).set_flood_filter(self.liar.select_flood_filter());
         }
     }
 
@@ -254,6 +253,7 @@ impl Host {
                 &mut event_loop.node,
                 wall_time,
                 setpoint.clone(),
+                false,
             );
             log::trace!(
                 "{} answers sequence {}: {reply:?}",
@@ -261,7 +261,7 @@ impl Host {
                 setpoint.value.sequence
             );
             self.wake_at = now;
-            return reply.ok();
+            return reply.ok().map(|(_, acknowledgement)| acknowledgement);
         }
         None
     }
@@ -502,7 +502,6 @@ impl Host {
             return;
         }
         process.next_background_poll_at = local_now + BACKGROUND_POLL_INTERVAL;
-        let directory = &mut self.disk.directory;
         if let Role::Site(ledger) = &process.role {
             let saved_interval = ledger.settlement.get_saved_interval();
             (process.membership.get_state_handle())
@@ -514,7 +513,6 @@ impl Host {
                 .view
                 .synchronize_node(local_now, &process.event_loop.node, wall_time);
             (gateway.view.get_audit_handle()).set_grid_power(Some(world.grid_power));
-            directory.watermark = gateway.view.get_watermark();
         }
     }
 }

@@ -6,7 +6,7 @@ use nexbridge_dispatch::{LaneUnit, OfferQuantity};
 use nexbridge_protocol::FrameFilter;
 use nexbridge_protocol::lanes::GATEWAY_LANE;
 use nexbridge_protocol::wire::announcement::{Basis, EpochId, Rank};
-use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
+use nexbridge_protocol::wire::frame::EpochFrame;
 use nexbridge_push_sum::gather::{GatherMessage, LinkState, Role};
 use nexbridge_scenario::FaultAction;
 use nexbridge_types::{
@@ -38,14 +38,6 @@ impl Liar {
     pub fn filter_audit<'a>(&self, service: &'a mut dyn Service) -> AuditFilter<'a> {
         let is_mute = self.lies.contains_key(&FaultAction::LieMute);
         AuditFilter { service, is_mute }
-    }
-
-    pub fn select_flood_filter(&self) -> fn(Frame) -> Frame {
-        if self.lies.contains_key(&FaultAction::LieLifetime) {
-            expire_setpoint
-        } else {
-            |frame| frame
-        }
     }
 
     pub fn build_filter(&self, id: NodeId, parameters: &FleetParameters) -> Option<FrameFilter> {
@@ -140,17 +132,6 @@ impl Service for AuditFilter<'_> {
     }
 }
 
-fn expire_setpoint(mut frame: Frame) -> Frame {
-    if let Frame::Setpoint {
-        remaining_lifetime_ms,
-        ..
-    } = &mut frame
-    {
-        *remaining_lifetime_ms = 0;
-    }
-    frame
-}
-
 /// Adds `shift` to every knot, and to the metered lane if `is_concealed`.
 fn shift_lanes(lanes: &mut [i32], shift: i32, is_concealed: bool) {
     let lane_indexes = Vec::from_iter(0..lanes.len() as i32);
@@ -192,7 +173,7 @@ fn forge_time(mut frame: EpochFrame, id: NodeId, offset_s: f64) -> Option<EpochF
     let announcement = frame.announcement.as_mut()?;
     let EpochId { rank, sequence } = &mut frame.id;
     let mut statement = *announcement.statement;
-    let time = statement.time.as_mut()?;
+    let time = &mut statement.time.as_mut()?.time;
     time.0 = time.0.saturating_add_signed((offset_s * 1e3) as i64);
     if *sequence % 3 == 1 {
         statement.initiator = id;

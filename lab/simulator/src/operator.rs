@@ -1,21 +1,19 @@
 //! The operator's client, which signs the scenario's setpoints and polls the status.
 
 use crate::clock::NEVER;
-use nexbridge_api::Status;
+use nexbridge_api::{AnchorRequest, Status};
 use nexbridge_client::Receipt;
+use nexbridge_commands::AnchorOrder;
 use nexbridge_runner::{SETPOINT_LIFETIME, convert_status};
 use nexbridge_scenario::traces::StatusRow;
 use nexbridge_settlement::gateway::{PriceChange, PriceList};
-use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, SecretKey, Setpoint, Signed};
+use nexbridge_types::{
+    FleetParameters, FleetTime, Instant, MeshTime, Power, SecretKey, Setpoint, Signed,
+};
 
-const SEQUENCES_PER_MS: u64 = 1_000;
 const HISTORY_LENGTH: usize = 2;
-
-/// The true time of a setpoint's submission. Like the real client, the operator derives the sequence
-/// from its wall clock, whereas `issued_at` follows the gateways' clocks.
-pub fn get_submission_time(setpoint: &Setpoint) -> FleetTime {
-    FleetTime(setpoint.sequence / SEQUENCES_PER_MS)
-}
+/// The operator repairs a fleet time that is further from its own clock.
+const MAX_TIME_ERROR_MS: u64 = 2_000;
 
 pub struct Operator {
     pub secret: SecretKey,
@@ -51,7 +49,26 @@ impl Operator {
         Signed::new(list, &self.secret)
     }
 
-    /// `statuses` are those of the running gateways, whose median clock dates the setpoint.
+    /// Does what the alarm of `status` advises, like `nexbridge fleet set-time`. The operator's `wall_time` is right.
+    pub fn sign_anchor(
+        &self,
+        wall_time: FleetTime,
+        parameters: &FleetParameters,
+        status: &Status,
+    ) -> Option<AnchorRequest> {
+        let order = AnchorOrder {
+            fleet_id: parameters.fleet_id,
+            mesh_time: MeshTime(status.ticket?.mesh_time_ms),
+            fleet_time: wall_time,
+            operator_key: parameters.operator_keys[0],
+        };
+        let is_wrong = !status.clocks.is_anchored
+            || status.fleet_time_ms.abs_diff(wall_time.0) > MAX_TIME_ERROR_MS;
+        (is_wrong && (status.alarms.iter()).any(|alarm| alarm.message.contains("fleet set-time")))
+            .then(|| (&Signed::new(order, &self.secret)).into())
+    }
+
+    /// `statuses` are those of the running gateways. Without a ticket, `wall_time` dates the setpoint.
     pub fn sign_setpoint(
         &mut self,
         wall_time: FleetTime,
@@ -59,20 +76,16 @@ impl Operator {
         statuses: &[Status],
         power: Power,
     ) -> Signed<Setpoint> {
-        let mut times: Vec<_> = statuses
-            .iter()
-            .map(|status| FleetTime(status.fleet_time_ms))
-            .collect();
-        times.sort_unstable();
-        let next_sequence = self
-            .history
-            .last()
-            .map_or(0, |newest| newest.value.sequence + 1);
+        let tickets = (statuses.iter())
+            .filter_map(|status| Some((status.holds_command, status.ticket?.mesh_time_ms)));
+        let time = MeshTime(tickets.max().map_or(wall_time.0, |(_, time_ms)| time_ms));
+        let next_sequence = (self.history.last().map(|newest| newest.value.sequence + 1))
+            .filter(|sequence| MeshTime::from_rank(*sequence).get_era() == time.get_era());
         let setpoint = Setpoint {
             fleet_id: parameters.fleet_id,
-            sequence: next_sequence.max(wall_time.0 * SEQUENCES_PER_MS),
+            sequence: time.to_rank().max(next_sequence.unwrap_or(0)),
             power,
-            issued_at: times.get(times.len() / 2).copied().unwrap_or(wall_time),
+            issued_at_ms: time.0,
             lifetime_ms: SETPOINT_LIFETIME.as_millis() as u32,
             gateways: parameters.gateways,
             operator_key: parameters.operator_keys[0],

@@ -11,9 +11,9 @@ use nexbridge_battery::{
 };
 use nexbridge_battery_simulator::BatteryBank;
 use nexbridge_node::{Machine, Socket};
-use nexbridge_protocol::{ClockReading, Direction, SavedClock, Transmit};
+use nexbridge_protocol::{ClockReading, CommandState, Direction, SavedClock, Transmit};
 use nexbridge_types::battery::LearnedLimits;
-use nexbridge_types::{Instant, NodeId, Power, Setpoint, Signed};
+use nexbridge_types::{Instant, NodeId, Power};
 use rand::rngs::SmallRng;
 use std::time::Duration;
 
@@ -137,8 +137,8 @@ impl Machine for SimulatedMachine<'_> {
         self.directory.clock = Some(clock);
     }
 
-    fn save_setpoint(&mut self, setpoint: Signed<Setpoint>) {
-        self.directory.setpoint = Some(Box::new(setpoint));
+    fn save_command_state(&mut self, state: CommandState) {
+        self.directory.command_state = state;
     }
 
     fn save_limits(&mut self, limits: LearnedLimits) {

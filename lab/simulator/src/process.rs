@@ -68,9 +68,7 @@ impl Process {
         if let Some(saved) = directory.clock {
             node.restore_clock(saved);
         }
-        if let Some(setpoint) = directory.setpoint.clone() {
-            node.restore_setpoint(*setpoint);
-        }
+        node.restore_command_state(directory.command_state);
         if let Some(controller) = node.get_controller_mut()
             && let Some(profile) = world.find_profile(manifest.member.id)
         {
@@ -79,13 +77,7 @@ impl Process {
         node.restore_limits(directory.limits);
         let (role, membership) = match manifest.member.id.get_gateway_index() {
             Some(index) => {
-                let view = FleetView::new(
-                    local_now,
-                    wall_time,
-                    manifest,
-                    directory.watermark,
-                    Vec::new(),
-                );
+                let view = FleetView::new(local_now, wall_time, manifest, Vec::new());
                 let (gateway, handler) = Gateway::new(view, fleet.clone());
                 let seed = rng.random();
                 let pool = Pool::new(

@@ -5,6 +5,7 @@ use crate::mailbox::{Entry, Mailbox};
 use nexbridge_scenario::NetworkModel;
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, Manifest, NodeId, Power};
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub struct World {
     pub profiles: Vec<Option<InverterProfile>>,
     /// What the meter at the grid connection showed at the last whole second.
     pub grid_power: Power,
+    /// By sequence, when the scenario's operator has signed each setpoint.
+    pub submission_times: BTreeMap<u64, Instant>,
     /// A shard has 2^`shard_bits` consecutive hosts.
     pub shard_bits: u32,
     /// Per shard: one mailbox is read in the current window, while the other is filled.
@@ -80,6 +83,7 @@ impl World {
             profiles: Vec::new(),
             cut_links: Vec::new(),
             grid_power: Power::ZERO,
+            submission_times: BTreeMap::new(),
             shard_bits,
             mailboxes: (0..shard_count).map(|_| Default::default()).collect(),
         }

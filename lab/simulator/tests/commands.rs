@@ -8,7 +8,6 @@ use nexbridge_simulator::commands::{
 };
 use nexbridge_types::{NodeId, Power};
 use rayon::prelude::*;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 const QUICK_SEEDS: std::ops::Range<u64> = 0..12;
@@ -18,17 +17,6 @@ fn record_random_history(seed: u64) -> History {
     record_history(&generate_plan(seed).unwrap(), seed).unwrap()
 }
 
-fn has_gateway_majority_with_wrong_clocks(seed: u64) -> bool {
-    let scenario = generate_plan(seed).unwrap().scenario;
-    let skews = (scenario.faults.iter()).filter(|fault| fault.action == FaultAction::ClockSkew);
-    let gateways = BTreeSet::from_iter(
-        skews
-            .flat_map(|fault| &fault.nodes)
-            .filter(|id| id.is_gateway()),
-    );
-    gateways.len() * 2 > scenario.settings.gateway_count.into()
-}
-
 #[test]
 fn quick_seeds_keep_every_rule_and_have_every_outcome() {
     let histories: Vec<_> = QUICK_SEEDS
@@ -36,13 +24,7 @@ fn quick_seeds_keep_every_rule_and_have_every_outcome() {
         .map(record_random_history)
         .collect();
     for (seed, history) in QUICK_SEEDS.zip(&histories) {
-        let mut violations = check_history(history);
-        // The known issues of a fleet time that steps break these rules in about 1 seed of 300, and any change of the protocol redraws which.
-        if has_gateway_majority_with_wrong_clocks(seed) {
-            let names = ["superseded_setpoint:", "setpoint_followed:"];
-            violations.retain(|violation| !names.iter().any(|name| violation.starts_with(name)));
-        }
-        assert_eq!(violations, [""; 0], "seed {seed}");
+        assert_eq!(check_history(history), [""; 0], "seed {seed}");
     }
     let records = || histories.iter().flat_map(|history| &history.commands);
     for command in [Command::Stop, Command::Release] {
@@ -190,9 +172,7 @@ fn line_that_has_waited_for_a_rebooted_gateway_follows_no_later_stop_and_release
     script.assert_rules_hold();
 }
 
-/// A known issue: the newer setpoint is numbered by the slow clock, and the older one by the corrected time.
 #[test]
-#[should_panic(expected = "superseded_setpoint")]
 fn waiting_setpoint_outranks_none_that_a_rebooted_majority_has_numbered_by_a_slow_clock() {
     let mut script = Script::new(1, 45.0);
     script.add_command(1.0, build_setpoint(400), &[0], 0);
@@ -202,9 +182,7 @@ fn waiting_setpoint_outranks_none_that_a_rebooted_majority_has_numbered_by_a_slo
     script.assert_rules_hold();
 }
 
-/// A known issue: the majority has no site, and so no clock that contradicts its own.
 #[test]
-#[should_panic(expected = "superseded_setpoint")]
 fn setpoint_that_a_rebooted_majority_has_numbered_by_a_fast_clock_outranks_no_later_one() {
     let mut script = Script::new(3, 45.0);
     script.add_isolated_reboot(&[0, 1], [2.0, 14.0], 86_400.0);

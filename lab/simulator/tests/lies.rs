@@ -175,19 +175,6 @@ fn false_ages_leave_power_and_status_in_tolerance() {
     }
 }
 
-#[test]
-fn setpoints_that_a_site_relays_as_expired_are_delivered() {
-    let mut scenario = build_scenario(80.0, Vec::new());
-    // These sites get a setpoint before their other neighbors do.
-    let entry_sites = simulate_scenario(&build_scenario(1.0, Vec::new()))
-        .traces
-        .gateway_links;
-    for link in &entry_sites[..3] {
-        scenario.faults = vec![build_fault(0.0, FaultAction::LieLifetime, &[link.1], None)];
-        assert_eq!(simulate_scenario(&scenario).traces.exclusions, []);
-    }
-}
-
 fn has_alarm(status: &Status, text: &str) -> bool {
     (status.alarms.iter()).any(|alarm| alarm.message.contains(text))
 }

@@ -54,7 +54,7 @@ impl Signable for StopOrder {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Release {
     pub fleet_id: [u8; 16],
-    /// Setpoints with a lower sequence stay void, so that the release revives none.
+    /// A rank. Setpoints with a lower one stay void, so that the release revives none.
     pub sequence: u64,
     pub stop_ids: Vec<OrderId>,
     pub operator_key: SignerKey,

@@ -3,16 +3,18 @@
 use super::history::{CommandRecord, Record};
 use super::routes::{SharedState, read_body};
 use super::state::GatewayState;
-use crate::view::{DELIVERY_TIMEOUT, ORDER_CONFIRMATION_TIMEOUT, VerifiedOrder, VerifiedSetpoint};
+use crate::view::{
+    DELIVERY_TIMEOUT, ORDER_CONFIRMATION_TIMEOUT, VerifiedAnchor, VerifiedOrder, VerifiedSetpoint,
+};
 use axum::Json;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header;
 use nexbridge_api::{
-    Acknowledgement, ErrorResponse, LimitReleaseRequest, LimitRequest, Refusal, RefusalCode,
-    ReleaseRequest, SetpointRequest, StopRequest, get_variant_name,
+    Acknowledgement, AnchorRequest, ErrorResponse, LimitReleaseRequest, LimitRequest, Refusal,
+    RefusalCode, ReleaseRequest, SetpointRequest, StopRequest, get_variant_name,
 };
 use nexbridge_commands::{AcceptedOrder, UnconfirmedOrder};
-use nexbridge_types::FleetParameters;
+use nexbridge_types::{FleetParameters, MeshTime, SetpointTimes};
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -96,11 +98,13 @@ async fn execute_setpoint(
         let wall_time = state.read_wall_clock();
         (state.lock_view()).handle_setpoint_request(now, node, wall_time, request)
     });
-    let mut outcome = submission.await;
-    if let Ok(acknowledgement) = &mut outcome {
-        state.request_save();
-        acknowledgement.holds_command &= wait_for_delivery(&state, setpoint.sequence).await;
-    }
+    let outcome = match submission.await {
+        Ok((times, mut acknowledgement)) => {
+            acknowledgement.holds_command &= wait_for_delivery(&state, times).await;
+            Ok(acknowledgement)
+        }
+        Err(refusal) => Err(refusal),
+    };
     let record = CommandRecord {
         time_ms: 0,
         sequence: setpoint.sequence,
@@ -115,7 +119,7 @@ async fn execute_setpoint(
 }
 
 /// Returns whether the setpoint that the node has just taken reaches a gateway majority in time.
-async fn wait_for_delivery(state: &Arc<GatewayState>, sequence: u64) -> bool {
+async fn wait_for_delivery(state: &Arc<GatewayState>, times: SetpointTimes) -> bool {
     let submitted_at = nexbridge_node::read_clock();
     let poll_delivery = async {
         let mut period = MIN_DELIVERY_POLL_PERIOD;
@@ -123,7 +127,7 @@ async fn wait_for_delivery(state: &Arc<GatewayState>, sequence: u64) -> bool {
             let check = state.run_on_node(move |state, node, now| {
                 Ok((state.lock_view())
                     .build_submission_context(now)
-                    .check_delivery(node, sequence, submitted_at))
+                    .check_delivery(node, times, submitted_at))
             });
             if let Ok(Some(is_delivered)) = check.await {
                 return is_delivered;
@@ -164,7 +168,7 @@ pub(super) async fn submit_stop(
     (status = 400, description = "Malformed, or larger than 16,384 bytes", body = Refusal),
     (status = 403, description = "Not signed by one of the fleet's operator keys", body = Refusal),
     (status = 408, description = "The body took more than 5 s", body = Refusal),
-    (status = 409, description = "The sequence is below a setpoint's, or ahead of the fleet time", body = Refusal),
+    (status = 409, description = "The sequence is below a setpoint's rank, or ahead of the mesh time", body = Refusal),
     (status = 503, description = "The node is overloaded or stopping", body = Refusal),
 ))]
 pub(super) async fn submit_release(
@@ -217,6 +221,46 @@ pub(super) async fn submit_limit_release(
     let request = read_json(request, MAX_RELEASE_BODY_LENGTH).await?;
     let order = VerifiedOrder::from_limit_release(request, &get_parameters(&state))?;
     Ok(Json(forward_order(state, order, source).await?))
+}
+
+/// Set the fleet time
+///
+/// The intervals that have ended keep their headers. Commands are not affected.
+#[utoipa::path(post, path = "/v1/time", request_body = AnchorRequest, responses(
+    (status = 200, description = "Accepted", body = Acknowledgement),
+    (status = 400, description = "Malformed, larger than 4,096 bytes, or out of range", body = Refusal),
+    (status = 403, description = "Not signed by one of the fleet's operator keys", body = Refusal),
+    (status = 408, description = "The body took more than 5 s", body = Refusal),
+    (status = 409, description = "mesh_time_ms is not current", body = Refusal),
+    (status = 503, description = "The gateway reaches no majority, or is overloaded or stopping", body = Refusal),
+))]
+pub(super) async fn submit_anchor(
+    State(state): SharedState,
+    request: Request,
+) -> Result<Json<Acknowledgement>, ErrorResponse> {
+    let source = describe_source(&request);
+    let request = read_json::<AnchorRequest>(request, MAX_BODY_LENGTH).await?;
+    let (sequence, operator_key) = (
+        MeshTime(request.mesh_time_ms).to_rank(),
+        request.operator_key,
+    );
+    let order = VerifiedAnchor::new(request, &get_parameters(&state))?;
+    let submission = state.run_on_node(move |state, node, now| {
+        let wall_time = state.read_wall_clock();
+        let outcome = (state.lock_view()).handle_anchor_request(now, node, wall_time, order);
+        let record = CommandRecord {
+            time_ms: 0,
+            sequence,
+            kind: "set_time",
+            power_w: None,
+            operator_key,
+            source,
+            outcome: describe_outcome(&outcome),
+        };
+        log_command(state, record);
+        outcome
+    });
+    Ok(Json(submission.await?))
 }
 
 async fn forward_order(
@@ -337,8 +381,6 @@ fn log_command(state: &GatewayState, mut record: CommandRecord) {
     let mut recent = (state.recent_commands.lock()).expect("no holder of the lock panics");
     if recent.insert_command(&record) {
         state.append_record(Record::Command(record));
-    } else {
-        state.request_save();
     }
 }
 

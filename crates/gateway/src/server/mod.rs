@@ -77,13 +77,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     let manifest = manifests.get_node_manifest();
     let parameters = manifest.parameters.clone();
     let wall_time = read_wall_clock(options.clock_offset_path.as_deref());
-    let mut view = FleetView::new(
-        read_clock(),
-        wall_time,
-        &manifest,
-        storage.read_watermark(),
-        storage.read_outages(),
-    );
+    let mut view = FleetView::new(read_clock(), wall_time, &manifest, storage.read_outages());
     view.restore_watchdog_timeouts(storage.read_watchdog_timeouts());
     let mut runtime = Runtime::new(RuntimeOptions {
         secret: options.secret.clone(),

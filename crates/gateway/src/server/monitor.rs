@@ -17,12 +17,13 @@ const PERIOD: Duration = Duration::from_millis(500);
 const CERTIFICATE_PERIOD: Duration = Duration::from_secs(2);
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(86_400);
 
-/// Returns the observer that gives the view each command from the mesh, however soon the next one follows.
+/// Returns the observer that gives the view each command, era and anchor from the mesh, however soon the next one follows.
 pub(super) fn build_command_observer(state: Arc<GatewayState>) -> impl FnMut(Instant, &Node) {
     let mut previous = None;
     move |now, node| {
         let stops = state.stop.get_summary();
-        let command = Some((node.get_commanded_power(now), stops.clone()));
+        let clock = (node.get_stated_time(now)).map(|stated| (stated.time.get_era(), stated.utc));
+        let command = Some((node.get_commanded_power(now), stops.clone(), clock));
         if command != previous {
             previous = command;
             let mut view = state.lock_view();

@@ -38,9 +38,8 @@ pub(super) enum Notification {
 }
 
 pub(super) enum StorageRequest {
+    /// Also stores the outages if they have changed.
     Append(Record),
-    /// Stores the watermark and the outages if they have changed. Every request implies this.
-    SaveState,
     Stop,
 }
 
@@ -218,11 +217,6 @@ impl GatewayState {
         if !self.is_history_failing.swap(true, Ordering::Relaxed) {
             log::error!("the disk is too slow for the history, so records are dropped");
         }
-    }
-
-    /// A full queue is no error, because every queued request saves the state too.
-    pub fn request_save(&self) {
-        drop(self.storage_requests.try_send(StorageRequest::SaveState));
     }
 
     pub fn handle_census(self: &Arc<Self>, mut result: CensusResult) {

@@ -3,7 +3,6 @@
 use crate::view::WatchdogTimeouts;
 use anyhow::{Context, Result};
 use nexbridge_api::Outage;
-use nexbridge_commands::Watermark;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::path::{Path, PathBuf};
@@ -11,7 +10,6 @@ use std::{fs, io};
 
 /// Holds the base URL of the running gateway, for clients on the same host.
 pub const URL_FILE_NAME: &str = "url";
-const WATERMARK_FILE_NAME: &str = "sequence.json";
 const OUTAGE_FILE_NAME: &str = "outages.json";
 const WATCHDOG_FILE_NAME: &str = "watchdogs.json";
 
@@ -36,14 +34,6 @@ impl Storage {
             return Ok(());
         }
         self.write_file(URL_FILE_NAME, &content)
-    }
-
-    pub fn read_watermark(&self) -> Option<Watermark> {
-        self.read_json(WATERMARK_FILE_NAME)
-    }
-
-    pub fn write_watermark(&self, watermark: Option<Watermark>) -> Result<()> {
-        self.write_json(WATERMARK_FILE_NAME, &watermark)
     }
 
     pub fn read_outages(&self) -> Vec<Outage> {

@@ -3,7 +3,6 @@
 use super::history::{Envelope, HistoryWriter, Record, RefillExchange};
 use super::state::{GatewayState, StorageRequest};
 use anyhow::Result;
-use nexbridge_commands::Watermark;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender, sync_channel};
 
@@ -26,7 +25,6 @@ impl<'a> Writer<'a> {
         Self {
             state_writer: StateWriter {
                 state,
-                watermark: None,
                 outage_version: 0,
             },
             record_writer: RecordWriter {
@@ -90,7 +88,6 @@ fn distribute_requests(
                             report_dropped_record();
                         }
                     }
-                    StorageRequest::SaveState => {}
                     StorageRequest::Stop => is_stopped = true,
                 }
             }
@@ -102,21 +99,16 @@ fn distribute_requests(
 
 struct StateWriter<'a> {
     state: &'a GatewayState,
-    watermark: Option<Watermark>,
     outage_version: u64,
 }
 
 impl StateWriter<'_> {
     fn store_state(&mut self) -> Result<()> {
         let (view, storage) = (self.state.lock_view(), &self.state.storage);
-        let (watermark, (outages, version)) = (view.get_watermark(), view.get_outages());
+        let (outages, version) = view.get_outages();
         let outages = (version != self.outage_version)
             .then(|| (outages.to_vec(), view.get_watchdog_timeouts().clone()));
         drop(view);
-        if watermark != self.watermark {
-            storage.write_watermark(watermark)?;
-            self.watermark = watermark;
-        }
         if let Some((outages, timeouts)) = outages {
             storage.write_watchdog_timeouts(&timeouts)?;
             storage.write_outages(&outages)?;

@@ -1,7 +1,7 @@
 //! The recent commands, against which a measurement is compared.
 
 use nexbridge_dispatch::READING_AGE;
-use nexbridge_types::{Instant, Power};
+use nexbridge_types::{Instant, Power, SetpointTimes};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ const RETENTION: Duration = Duration::from_secs(60);
 const USUAL_REPORT_DELAY: Duration = Duration::from_millis(530);
 
 struct Span {
-    sequence: u64,
+    times: SetpointTimes,
     power: Power,
     start: Instant,
     end: Instant,
@@ -28,12 +28,12 @@ impl CommandTimeline {
     pub fn record_setpoint(
         &mut self,
         now: Instant,
-        sequence: u64,
+        times: SetpointTimes,
         power: Power,
         start: Instant,
         end: Instant,
     ) {
-        if self.0.back().is_some_and(|span| span.sequence == sequence) {
+        if self.0.back().is_some_and(|span| span.times == times) {
             return;
         }
         let start = self.0.back().map_or(start, |span| span.start.max(start));
@@ -42,7 +42,7 @@ impl CommandTimeline {
             self.0.pop_front();
         }
         self.0.push_back(Span {
-            sequence,
+            times,
             power,
             start,
             end,

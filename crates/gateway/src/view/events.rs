@@ -103,13 +103,12 @@ impl EventDetector {
     }
 
     /// Takes the node's orders at `time`. One that arrives late, as at a returning gateway, keeps its own time.
-    pub fn handle_stops(&mut self, time: FleetTime, stops: &StopSummary) {
+    pub fn handle_stops(&mut self, time: FleetTime, stops: &StopSummary, released_at: FleetTime) {
         let stop = stops.find_newest_stop();
         if !replace_value(&mut self.stop_id, stop.map(|stop| stop.id)) {
             return;
         }
-        // A stop that a release has not seen takes effect only now. A release that a slow clock has numbered shows no date.
-        let released_at = FleetTime(stops.state.sequence / 1000);
+        // A stop that a release has not seen takes effect only now.
         let given_at = match stop {
             Some(stop) => Some(stop.accepted_at).filter(|time| *time > released_at),
             None => Some(released_at).filter(|time| *time > self.stopped_at),

@@ -80,7 +80,10 @@ impl LimitTracker {
 impl FleetView {
     /// `None` while no time is trusted.
     fn get_limit_time(&self, now: Instant) -> Option<FleetTime> {
-        self.is_time_established.then(|| self.get_fleet_time(now))
+        self.clock
+            .status
+            .is_anchored
+            .then(|| self.get_fleet_time(now))
     }
 
     /// Takes a round, before it replaces the previous one. It `is_leased` unless it is only a total.

@@ -1,6 +1,7 @@
 //! What a gateway knows about the fleet, and the status that follows from it. It has no I/O.
 
 mod alarms;
+mod clock;
 mod coarse_power;
 mod commands;
 mod events;
@@ -16,21 +17,24 @@ mod shortfall_log;
 mod status;
 mod submission;
 
-pub use request::{DELIVERY_TIMEOUT, ORDER_CONFIRMATION_TIMEOUT, VerifiedOrder, VerifiedSetpoint};
+pub use request::{
+    DELIVERY_TIMEOUT, ORDER_CONFIRMATION_TIMEOUT, VerifiedAnchor, VerifiedOrder, VerifiedSetpoint,
+};
 pub use roster::{NEVER_MS, WatchdogTimeouts};
 
+use clock::ViewClock;
 use commands::CommandTimeline;
 use events::EventDetector;
 use nexbridge_api::{Event, Outage, SettlementProgress};
 use nexbridge_audit::AuditHandle;
-use nexbridge_commands::{Admission, StopSummary, Watermark};
+use nexbridge_commands::{RateLimit, StopSummary};
 use nexbridge_dispatch::{READING_AGE, discount_sustainable_power};
 use nexbridge_membership::CensusResult;
-use nexbridge_protocol::Node;
+use nexbridge_protocol::{Node, SetpointStatus};
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{
     FleetParameters, FleetTime, GatewaySet, Instant, Manifest, NodeId, NodeManifest, Power,
-    RoundReport, ServiceEvent, Setpoint,
+    RoundReport, ServiceEvent,
 };
 use ratio_shares::RatioShares;
 use roster::Roster;
@@ -72,19 +76,18 @@ impl Round {
 pub struct FleetView {
     id: NodeId,
     parameters: FleetParameters,
-    /// A reading of the fleet clock, and when it was taken.
-    clock: (FleetTime, Instant),
+    started_at: Instant,
+    clock: ViewClock,
     round: Option<Round>,
     /// By `SustainedPeriod`, with the time of its round.
     sustainable_powers: [Option<(Power, Instant)>; SustainedPeriod::ALL.len()],
-    /// The newest setpoint and its expiry, unless a stop or a release voids it.
-    setpoint: Option<(Setpoint, Instant)>,
+    /// The node's newest setpoint and its expiry.
+    newest: Option<(SetpointStatus, Instant)>,
+    setpoint_rank: u64,
     stops: Arc<StopSummary>,
     limits: limits::LimitTracker,
-    /// Whether most sites have used the time of `clock`.
-    is_time_established: bool,
     timeline: CommandTimeline,
-    admission: Admission,
+    rate_limit: RateLimit,
     event_detector: EventDetector,
     roster: Roster,
     ratio_shares: RatioShares,
@@ -93,27 +96,26 @@ pub struct FleetView {
 }
 
 impl FleetView {
-    /// `wall_time` stands in until the node has the fleet time. `watermark` and `outages` are the
-    /// stored state of the previous run.
+    /// `wall_time` stands in until the node has the fleet time. `outages` are those of the previous run.
     pub fn new(
         now: Instant,
         wall_time: FleetTime,
         manifest: &NodeManifest,
-        watermark: Option<Watermark>,
         outages: Vec<Outage>,
     ) -> Self {
         Self {
             id: manifest.member.id,
             parameters: manifest.parameters.clone(),
-            clock: (wall_time, now),
+            started_at: now,
+            clock: ViewClock::new(now, wall_time),
             round: None,
             sustainable_powers: Default::default(),
-            setpoint: None,
+            newest: None,
+            setpoint_rank: 0,
             stops: Arc::default(),
             limits: Default::default(),
-            is_time_established: false,
             timeline: CommandTimeline::default(),
-            admission: Admission::new(watermark, now),
+            rate_limit: RateLimit::default(),
             event_detector: EventDetector::default(),
             roster: Roster::new(outages),
             ratio_shares: RatioShares::default(),
@@ -129,10 +131,6 @@ impl FleetView {
     /// The status shows what the audit service and the grid meter put there.
     pub fn get_audit_handle(&self) -> AuditHandle {
         self.audit.clone()
-    }
-
-    pub fn get_watermark(&self) -> Option<Watermark> {
-        self.admission.build_stored_watermark()
     }
 
     /// Returns the outages and a version that increases whenever they change.
@@ -278,62 +276,50 @@ impl FleetView {
     /// Copies the state that no service event reports. `wall_time` stands in until the node has the
     /// fleet time. Call it at least once a second.
     pub fn synchronize_node(&mut self, now: Instant, node: &Node, wall_time: FleetTime) {
-        let previous_time = self.get_fleet_time(now);
-        self.clock = (node.get_fleet_time(now).unwrap_or(wall_time), now);
-        self.is_time_established = node.has_established_time();
-        self.admission.apply_time_step(previous_time, self.clock.0);
-        let newest = node.get_setpoint(now);
-        let newest = newest.map(|held| (held.setpoint.value, now + held.remaining_lifetime));
-        (self.admission).update_watermark(
-            newest.as_ref().map(|newest| &newest.0),
-            &self.parameters,
-            self.clock.0,
-        );
-        if self
-            .get_fresh_report(now)
-            .is_some_and(|report| report.holds_command)
-        {
-            self.admission.confirmed_watermark = self.admission.watermark;
-        }
-        self.set_setpoint(now, newest);
+        self.clock.read_node(now, node, wall_time);
+        self.setpoint_rank = node.get_highest_rank();
+        self.newest = node.get_setpoint(now).map(|held| {
+            let expires_at = now + held.remaining_lifetime;
+            (held, expires_at)
+        });
+        self.record_setpoint(now);
     }
 
-    fn set_setpoint(&mut self, now: Instant, newest: Option<(Setpoint, Instant)>) {
-        let stop = self.admission.stop;
-        self.setpoint = newest.filter(|(setpoint, _)| stop.permits_setpoint(setpoint.sequence));
-        let unexpired = (self.setpoint.as_ref())
-            .filter(|(_, expires_at)| now < *expires_at)
-            .map(|(setpoint, expires_at)| (setpoint.power, self.get_fleet_time(*expires_at)));
-        let time = self.get_fleet_time(now);
-        let observed = self.get_observed_range(now);
-        (self.event_detector).handle_setpoint(time, unexpired, observed);
-        match &self.setpoint {
-            Some((setpoint, expires_at)) if now < *expires_at => {
-                let lifetime_us = u64::from(setpoint.lifetime_ms) * 1000;
-                let start = Instant(expires_at.0.saturating_sub(lifetime_us));
-                (self.timeline).record_setpoint(
-                    now,
-                    setpoint.sequence,
-                    setpoint.power,
-                    start,
-                    *expires_at,
-                );
+    /// Returns the newest setpoint and its expiry, which may have passed, unless a stop or a later rank voids it.
+    fn get_setpoint(&self) -> Option<&(SetpointStatus, Instant)> {
+        (self.newest.as_ref()).filter(|(held, _)| !held.is_void && !self.stops.state.is_stopped)
+    }
+
+    fn record_setpoint(&mut self, now: Instant) {
+        let unexpired = (self
+            .get_setpoint()
+            .filter(|(_, expires_at)| now < *expires_at))
+        .map(|(held, expires_at)| (held.setpoint.value.clone(), held.times, *expires_at));
+        let command = (unexpired.as_ref())
+            .map(|(setpoint, _, expires_at)| (setpoint.power, self.get_fleet_time(*expires_at)));
+        let (time, observed) = (self.get_fleet_time(now), self.get_observed_range(now));
+        (self.event_detector).handle_setpoint(time, command, observed);
+        match unexpired {
+            Some((setpoint, times, expires_at)) => {
+                let start = expires_at - Duration::from_millis(setpoint.lifetime_ms.into());
+                (self.timeline).record_setpoint(now, times, setpoint.power, start, expires_at);
             }
-            _ => self.timeline.end_command(now),
+            None => self.timeline.end_command(now),
         }
     }
 
     /// Takes the node's stops and releases. Call it before every submission and synchronization.
     pub fn set_stops(&mut self, now: Instant, stops: Arc<StopSummary>) {
-        self.admission.stop = stops.state;
-        let (time, sequence) = (self.get_fleet_time(now), stops.state.sequence);
-        if stops.release_key.is_some() {
-            (self.admission).record_command(sequence, FleetTime(sequence / 1000), time);
+        let released_at = self
+            .clock
+            .convert_rank(stops.state.sequence)
+            .unwrap_or_default();
+        (self.event_detector).handle_stops(self.get_fleet_time(now), &stops, released_at);
+        if let Some((held, _)) = self.newest.as_mut().filter(|_| stops.state.is_stopped) {
+            held.is_void = true;
         }
-        self.event_detector.handle_stops(time, &stops);
         self.stops = stops;
-        let setpoint = self.setpoint.take();
-        self.set_setpoint(now, setpoint);
+        self.record_setpoint(now);
     }
 
     /// Returns the changes of the status since the previous call.
@@ -357,8 +343,7 @@ impl FleetView {
     }
 
     pub fn get_fleet_time(&self, now: Instant) -> FleetTime {
-        let (time, read_at) = self.clock;
-        FleetTime((time.0).saturating_add_signed((now.0 as i64 - read_at.0 as i64) / 1000))
+        self.clock.get_fleet_time(now)
     }
 
     /// Returns the times of which this gateway has every setpoint, because it held the command throughout and a later
@@ -377,13 +362,6 @@ impl FleetView {
             self.parameters.get_epoch_period() * FRESH_PERIOD_COUNT + round.report.usual_age * 2;
         let time = round.received_at + max_age.saturating_sub(round.report.age);
         Some(time.min(round.expired_at.unwrap_or(time)))
-    }
-
-    fn has_fleet_time(&self, now: Instant) -> bool {
-        self.is_time_established
-            || self
-                .get_fresh_report(now)
-                .is_some_and(|report| report.holds_command)
     }
 
     fn get_fresh_report(&self, now: Instant) -> Option<&RoundReport> {

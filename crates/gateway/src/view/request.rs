@@ -5,17 +5,19 @@
 
 use super::FleetView;
 use nexbridge_api::{
-    Acknowledgement, LimitReleaseRequest, LimitRequest, Refusal, RefusalCode, ReleaseRequest,
-    SetpointRequest, StopRequest,
+    Acknowledgement, AnchorRequest, LimitReleaseRequest, LimitRequest, Refusal, RefusalCode,
+    ReleaseRequest, SetpointRequest, StopRequest,
 };
 use nexbridge_commands::{
-    AcceptedOrder, LimitOrder, LimitRelease, MAX_LIMIT_COUNT, MAX_STOP_COUNT, OrderId, Release,
-    StopOrder, StopService,
+    AcceptedOrder, AnchorOrder, LimitOrder, LimitRelease, MAX_LIMIT_COUNT, MAX_STOP_COUNT, OrderId,
+    Release, StopOrder, StopService,
 };
 use nexbridge_protocol::Node;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
-use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, Setpoint, Signed};
+use nexbridge_types::{
+    FleetParameters, FleetTime, Instant, Power, Setpoint, SetpointTimes, Signed,
+};
 use std::time::Duration;
 
 /// How long the answer to a setpoint waits for a gateway majority. It leaves 1 s of the client's timeout to
@@ -43,12 +45,11 @@ fn verify_command<T: Signable>(
 pub struct VerifiedSetpoint {
     signed: Signed<Setpoint>,
     overrides_gateways: bool,
-    given_at: Option<FleetTime>,
 }
 
 impl VerifiedSetpoint {
     pub fn new(request: SetpointRequest, parameters: &FleetParameters) -> Result<Self, Refusal> {
-        let (overrides_gateways, given_at_ms) = (request.overrides_gateways, request.given_at_ms);
+        let overrides_gateways = request.overrides_gateways;
         let signed = Signed::<Setpoint>::from(request);
         let setpoint = &signed.value;
         verify_command(
@@ -60,12 +61,26 @@ impl VerifiedSetpoint {
         Ok(Self {
             signed,
             overrides_gateways,
-            given_at: given_at_ms.map(FleetTime),
         })
     }
 
     pub fn get_setpoint(&self) -> &Setpoint {
         &self.signed.value
+    }
+}
+
+pub struct VerifiedAnchor(AnchorOrder);
+
+impl VerifiedAnchor {
+    pub fn new(request: AnchorRequest, parameters: &FleetParameters) -> Result<Self, Refusal> {
+        let signed = Signed::<AnchorOrder>::from(request);
+        verify_command(
+            parameters,
+            &signed,
+            signed.value.fleet_id,
+            signed.value.operator_key,
+        )?;
+        Ok(Self(signed.value))
     }
 }
 
@@ -180,17 +195,30 @@ impl FleetView {
         node: &mut Node,
         wall_time: FleetTime,
         request: VerifiedSetpoint,
+    ) -> Result<(SetpointTimes, Acknowledgement), Refusal> {
+        self.submit_setpoint(
+            now,
+            node,
+            wall_time,
+            request.signed,
+            request.overrides_gateways,
+        )
+        .map_err(|refusal| self.build_submission_context(now).complete_refusal(refusal))
+    }
+
+    /// The node passes the anchor on to the initiator.
+    pub fn handle_anchor_request(
+        &mut self,
+        now: Instant,
+        node: &mut Node,
+        wall_time: FleetTime,
+        VerifiedAnchor(order): VerifiedAnchor,
     ) -> Result<Acknowledgement, Refusal> {
-        let sequence = request.signed.value.sequence;
         self.synchronize_node(now, node, wall_time);
-        let acknowledgement = (self.build_submission_context(now))
-            .check_setpoint(node, &request.signed.value, request.overrides_gateways)
-            .and_then(|()| self.submit_setpoint(now, node, wall_time, request.signed))
-            .map_err(|refusal| self.build_submission_context(now).complete_refusal(refusal))?;
-        if let Some(given_at) = request.given_at {
-            self.admission.backdate_command(sequence, given_at);
-        }
-        Ok(acknowledgement)
+        let context = self.build_submission_context(now);
+        (context.check_anchor(&order)).map_err(|refusal| context.complete_refusal(refusal))?;
+        node.set_anchor(order.mesh_time, order.fleet_time);
+        Ok(context.build_acknowledgement(order.mesh_time.to_rank(), self.parameters.gateways))
     }
 
     /// Adds the order to `service`, unless a check refuses it. `SubmissionContext::check_order_delivery` completes

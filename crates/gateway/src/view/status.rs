@@ -31,11 +31,11 @@ impl FleetView {
         let report = self.round.as_ref().map(|round| &round.report);
         let fresh_report = self.get_fresh_report(now);
         let round_age = self.round.as_ref().map(|round| round.get_age(now));
+        let context = self.build_submission_context(now);
         let setpoint = self
-            .setpoint
-            .as_ref()
+            .get_setpoint()
             .filter(|(_, expires_at)| now < *expires_at);
-        let commanded_w = setpoint.map_or(0, |(setpoint, _)| setpoint.power.0);
+        let commanded_w = setpoint.map_or(0, |(held, _)| held.setpoint.value.power.0);
         let describe_stop = |stop: &HeldStop| ActiveStop {
             id: StopId(stop.id.0),
             sequence: stop.sequence,
@@ -66,20 +66,20 @@ impl FleetView {
                 .map(|(age, period)| convert_to_seconds(age + READING_TIMEOUT + period)),
             holds_command: fresh_report.is_some_and(|report| report.holds_command),
             alarms: Vec::new(),
-            has_fleet_time: self.has_fleet_time(now),
+            clocks: self.clock.status,
+            ticket: context.build_ticket(),
             stop: self.stops.find_newest_stop().map(describe_stop),
             stops: self.stops.stops.iter().map(describe_stop).collect(),
             circulating_limit_w: (limits.iter().find(|held| held.applies()))
                 .map(|held| held.limit.power_w),
             limits,
-            setpoint: setpoint.map(|(setpoint, expires_at)| ActiveSetpoint {
-                sequence: setpoint.sequence,
+            setpoint: setpoint.map(|(held, expires_at)| ActiveSetpoint {
+                sequence: held.setpoint.value.sequence,
+                rank: held.times.rank,
                 expires_in_ms: (*expires_at - now).as_millis() as u64,
-                gateways: list_gateway_names(setpoint.gateways),
+                gateways: list_gateway_names(held.setpoint.value.gateways),
             }),
-            highest_sequence: self.admission.get_highest_sequence(),
-            highest_sequence_time_ms: (self.admission.get_highest_sequence_time())
-                .map(|time| time.0),
+            highest_sequence: context.compute_highest_sequence(),
             commanded_w,
             delivered_w: report.map(|report| report.metered_power.0),
             shortfall_w: (self.round.as_ref()).map(|round| {
@@ -115,7 +115,7 @@ impl FleetView {
                 .map_or(Vec::new(), |report| list_gateway_names(report.gateways)),
             balancing: match fresh_report.filter(|report| report.in_service_capacity.0 > 0) {
                 None => BalancingState::Unknown,
-                Some(_) if self.setpoint.is_none() => BalancingState::Idle,
+                Some(_) if self.get_setpoint().is_none() => BalancingState::Idle,
                 Some(report)
                     if report.unbalanced_site_count > 0 && self.is_balancing_capped(report) =>
                 {
@@ -145,6 +145,7 @@ impl FleetView {
             exclusions: Vec::new(),
         };
         status.alarms = list_alarms(&status);
+        status.alarms.extend(self.clock.find_alarm(now, &status));
         add_audit_status(&mut status, audit);
         status
     }
@@ -152,8 +153,8 @@ impl FleetView {
     /// Returns the known command at the start of `round`, if the current setpoint was issued since. On a slow
     /// mesh the next setpoint often arrives before the total of an epoch does.
     fn find_superseded_command(&self, round: &Round) -> Option<Power> {
-        let (setpoint, expires_at) = self.setpoint.as_ref()?;
-        let issued_at = *expires_at - Duration::from_millis(setpoint.lifetime_ms.into());
+        let (held, expires_at) = self.get_setpoint()?;
+        let issued_at = *expires_at - Duration::from_millis(held.setpoint.value.lifetime_ms.into());
         let started_at = round.received_at - round.report.age;
         (self.timeline.find_known_command(started_at))
             .filter(|_| round.report.holds_command && started_at < issued_at)

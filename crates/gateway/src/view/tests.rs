@@ -5,16 +5,16 @@ mod shortfall;
 mod sustainable;
 
 use super::*;
-use nexbridge_api::{BalancingState, RefusalCode, Severity, Status};
+use nexbridge_api::{BalancingState, Severity, Status};
 use nexbridge_fixtures::{OPERATOR_SECRET, SITE_CAPACITY_WH, build_manifest, build_setpoint};
-use nexbridge_types::{Energy, Power, Signed};
+use nexbridge_types::{Energy, MeshTime, Power, Setpoint, SetpointTimes, Signed};
 
 /// A fleet of 4,000 sites whose round counts `site_count`.
 fn build_view(site_count: u32, now: Instant) -> FleetView {
     let manifest = build_manifest(4_000)
         .build_node_manifest(NodeId::from_gateway_index(0))
         .unwrap();
-    let mut view = FleetView::new(now, FleetTime(0), &manifest, None, Vec::new());
+    let mut view = FleetView::new(now, FleetTime(0), &manifest, Vec::new());
     let capacity = Energy(SITE_CAPACITY_WH * i64::from(site_count));
     let report = RoundReport {
         age: Duration::from_millis(400),
@@ -44,13 +44,29 @@ fn handle_round(view: &mut FleetView, time_s: u64, metered_w: i64) -> Status {
     view.build_status(now)
 }
 
+impl FleetView {
+    fn set_setpoint(&mut self, now: Instant, setpoint: Setpoint, expires_at: Instant) {
+        let status = SetpointStatus {
+            times: SetpointTimes {
+                rank: setpoint.sequence,
+                issued_at: MeshTime(0),
+            },
+            setpoint: Signed::new(setpoint, &OPERATOR_SECRET),
+            is_void: false,
+            remaining_lifetime: expires_at - now,
+        };
+        self.newest = Some((status, expires_at));
+        self.record_setpoint(now);
+    }
+}
+
 fn set_power(view: &mut FleetView, now: Instant, power_w: i64) {
     let setpoint = Setpoint {
         power: Power(power_w),
         lifetime_ms: 10_000,
         ..build_setpoint(now.0 + 1, 0)
     };
-    view.set_setpoint(now, Some((setpoint, now + Duration::from_secs(10))));
+    view.set_setpoint(now, setpoint, now + Duration::from_secs(10));
 }
 
 #[test]
@@ -61,7 +77,7 @@ fn shortfall_is_the_unclamped_command_at_the_measurement_minus_metered_power() {
         lifetime_ms: 30_000,
         ..build_setpoint(1, 0)
     };
-    view.set_setpoint(Instant(10_000_000), Some((setpoint, Instant(40_000_000))));
+    view.set_setpoint(Instant(10_000_000), setpoint, Instant(40_000_000));
     for (time_s, metered_w, commanded_w, shortfall_w) in [
         (10, 0, 9_000_000_000, 0),
         (12, 4_000_000_000, 9_000_000_000, 5_000_000_000),
@@ -87,7 +103,7 @@ fn gateway_that_may_have_missed_a_setpoint_reports_the_shortfall_of_the_current_
         lifetime_ms: 30_000,
         ..build_setpoint(1, 0)
     };
-    view.set_setpoint(Instant(11_000_000), Some((setpoint, Instant(41_000_000))));
+    view.set_setpoint(Instant(11_000_000), setpoint, Instant(41_000_000));
     assert_eq!(handle_round(&mut view, 11, 0).shortfall_w, Some(9));
 }
 
@@ -101,10 +117,7 @@ fn first_round_after_a_gap_is_not_compared_with_a_later_setpoint() {
             ..build_setpoint(sequence, 0)
         };
         handle_round(&mut view, issued_at.0 / 1_000_000, 0);
-        view.set_setpoint(
-            issued_at,
-            Some((setpoint, issued_at + Duration::from_secs(30))),
-        );
+        view.set_setpoint(issued_at, setpoint, issued_at + Duration::from_secs(30));
     }
     view.handle_event(Instant(10_900_000), &ServiceEvent::RoundExpired);
     assert_eq!(handle_round(&mut view, 11, 100).shortfall_w, Some(0));
@@ -145,7 +158,7 @@ fn best_status_without_the_command_shows_the_newest_setpoint_of_any_gateway() {
                 power: Power(power_mw * 1_000_000),
                 ..build_setpoint(sequence, 0)
             };
-            view.setpoint = Some((setpoint, now + Duration::from_secs(1)));
+            view.set_setpoint(now, setpoint, now + Duration::from_secs(1));
             Status {
                 holds_command: false,
                 ..view.build_status(now)
@@ -198,25 +211,6 @@ fn a_late_result_is_stale_unless_the_mesh_is_consistently_slow() {
 }
 
 #[test]
-fn replay_is_refused_as_soon_as_a_slow_wall_clock_is_corrected() {
-    let manifest = build_manifest(1)
-        .build_node_manifest(NodeId::from_gateway_index(0))
-        .unwrap();
-    let (started_at, now) = (Instant(0), Instant(25_000));
-    let mut node = Node::new(
-        started_at,
-        manifest.clone(),
-        &OPERATOR_SECRET,
-        <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0),
-    )
-    .unwrap();
-    let mut view = FleetView::new(started_at, FleetTime(99_000), &manifest, None, Vec::new());
-    let replay = Signed::new(build_setpoint(1, 100_000), &OPERATOR_SECRET);
-    let reply = view.submit_setpoint(now, &mut node, FleetTime(102_025), replay);
-    assert_eq!(reply.unwrap_err().code, RefusalCode::StaleTime);
-}
-
-#[test]
 fn ages_span_the_readings_and_the_slowest_register() {
     let (mut view, now) = (build_view(4_000, Instant(0)), Instant(100_000));
     let status = view.build_status(now);
@@ -247,7 +241,7 @@ fn old_figures_are_marked_stale() {
 #[test]
 fn fleet_is_not_balanced_until_every_site_knows_the_mean_level() {
     let mut view = build_view(3_999, Instant(0));
-    view.setpoint = Some((build_setpoint(1, 0), Instant(10_000_000)));
+    view.set_setpoint(Instant(0), build_setpoint(1, 0), Instant(10_000_000));
     assert_eq!(
         view.build_status(Instant(0)).balancing,
         BalancingState::Unknown
@@ -267,39 +261,6 @@ fn fleet_is_not_balanced_until_every_site_knows_the_mean_level() {
             "at {time_us} us"
         );
     }
-}
-
-#[test]
-fn copy_of_a_setpoint_that_has_just_expired_is_acknowledged_like_the_first() {
-    let manifest = build_manifest(1)
-        .build_node_manifest(NodeId::from_gateway_index(0))
-        .unwrap();
-    let get_time = |time_ms: u64| (Instant(time_ms * 1000), FleetTime(100_000 + time_ms));
-    let mut view = FleetView::new(Instant(0), get_time(0).1, &manifest, None, Vec::new());
-    let rng = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0);
-    let mut node = Node::new(Instant(0), manifest, &OPERATOR_SECRET, rng).unwrap();
-    let setpoint = Setpoint {
-        lifetime_ms: 5,
-        ..build_setpoint(7, 105_000)
-    };
-    let mut submit_copy = |view: &mut FleetView, time_ms| {
-        let ((now, time), signed) = (
-            get_time(time_ms),
-            Signed::new(setpoint.clone(), &OPERATOR_SECRET),
-        );
-        (view.submit_setpoint(now, &mut node, time, signed))
-            .map(|acknowledgement| acknowledgement.expires_in_ms)
-            .map_err(|refusal| refusal.code)
-    };
-    assert!(submit_copy(&mut view, 5_000).is_ok());
-    assert_eq!(submit_copy(&mut view, 5_020), Ok(0));
-    view.admission.stop.is_stopped = true;
-    assert_eq!(submit_copy(&mut view, 5_030), Err(RefusalCode::Stopped));
-    view.admission.stop.is_stopped = false;
-    assert_eq!(
-        submit_copy(&mut view, 7_001),
-        Err(RefusalCode::StaleSequence)
-    );
 }
 
 /// The orders of a gateway with one stop of `stopped_at_ms`, or none, and a release with `sequence` unless that is 0.

@@ -9,10 +9,6 @@ use crate::wire::frame::{EpochFrame, Frame};
 #[cfg(feature = "frame-filter")]
 pub type FrameFilter = Box<dyn FnMut(&mut EpochFrame) -> Option<EpochFrame> + Send>;
 
-/// Takes each outgoing frame of the setpoint flood.
-#[cfg(feature = "frame-filter")]
-pub type FloodFilter = fn(Frame) -> Frame;
-
 impl Node {
     pub fn get_sum_history(&self) -> SumHistory {
         self.rounds.epochs.history.clone()
@@ -21,11 +17,6 @@ impl Node {
     #[cfg(feature = "frame-filter")]
     pub fn set_frame_filter(&mut self, filter: Option<FrameFilter>) {
         self.frame_filter = filter;
-    }
-
-    #[cfg(feature = "frame-filter")]
-    pub fn set_flood_filter(&mut self, filter: FloodFilter) {
-        self.flood_filter = filter;
     }
 
     #[cfg(feature = "frame-filter")]

@@ -1,23 +1,13 @@
 //! Applies a new manifest to a running node.
 
 use super::{Neighbor, Node};
-use crate::flood::PeerFloodState;
 use crate::link::Link;
 use nexbridge_types::{Instant, Member, NodeManifest, ServiceEvent};
 
 impl Node {
     pub(super) fn apply_manifest(&mut self, now: Instant, manifest: Box<NodeManifest>) {
         let old = std::mem::replace(&mut self.manifest, (*manifest).clone());
-        if self
-            .command
-            .flood
-            .drop_revoked_setpoint(&manifest.parameters)
-        {
-            self.command.handle_setpoint(now);
-            self.neighbors
-                .iter_mut()
-                .for_each(|neighbor| neighbor.flood = PeerFloodState::default());
-        }
+        self.review_setpoint(now);
         if let Some(controller) = &mut self.command.controller
             && old.member.nameplate != manifest.member.nameplate
         {

@@ -1,6 +1,6 @@
 //! One site or gateway: its state, its timers and its local inputs.
 
-mod delivery;
+mod clock;
 mod flood_timing;
 mod inlet;
 mod integrity;
@@ -11,6 +11,7 @@ mod pruning;
 mod receive;
 mod sealed;
 mod services;
+mod setpoints;
 mod transmit;
 
 #[cfg(feature = "frame-filter")]
@@ -22,13 +23,13 @@ use crate::command::Command;
 use crate::context::Context;
 use crate::link::{Identity, Link, Liveness, MIN_LINK_TIMEOUT};
 use crate::rounds::Rounds;
-use crate::{ClockReading, Counters, EpochTap, SavedClock, SetpointError, SetpointStatus};
+use crate::{Counters, EpochTap};
 use neighbor::{Neighbor, build_link_sets, has_slow_links};
 use nexbridge_dispatch::{Controller, StatusNoise};
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{
-    BatteryReading, Channel, FleetTime, Instant, LevelRange, NodeId, NodeManifest, Power,
-    SecretKey, ServiceEvent, Setpoint, Signed,
+    BatteryReading, Channel, Instant, LevelRange, NodeId, NodeManifest, Power, SecretKey,
+    ServiceEvent,
 };
 use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -85,8 +86,6 @@ pub struct Node {
     counters: Counters,
     /// For session keys.
     entropy: Box<dyn CryptoRng + Send>,
-    #[cfg(feature = "frame-filter")]
-    flood_filter: integrity::FloodFilter,
     /// For masks and lotteries.
     rng: ChaCha12Rng,
     tap: Option<PlaintextTap>,
@@ -131,8 +130,6 @@ impl Node {
             link_timeouts: Vec::new(),
             last_active_at: now,
             counters: Counters::default(),
-            #[cfg(feature = "frame-filter")]
-            flood_filter: |frame| frame,
             entropy: Box::new(entropy),
             rng,
             tap: None,
@@ -167,25 +164,6 @@ impl Node {
         self.neighbors.iter().map(build_status).collect()
     }
 
-    /// The newest setpoint that the node has seen, expired or not.
-    pub fn get_setpoint(&self, now: Instant) -> Option<SetpointStatus> {
-        self.command.flood.get_status(now)
-    }
-
-    /// `None` unless a setpoint is in force.
-    pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {
-        self.command.flood.get_commanded_power(now)
-    }
-
-    pub fn get_fleet_time(&self, now: Instant) -> Option<FleetTime> {
-        self.rounds.clock.get_time(now)
-    }
-
-    /// Whether the node has a fleet time that most sites have used.
-    pub fn has_established_time(&self) -> bool {
-        self.rounds.clock.is_established()
-    }
-
     /// The owner's controls. `None` at a gateway.
     pub fn get_controller_mut(&mut self) -> Option<&mut Controller> {
         self.command.controller.as_mut()
@@ -197,66 +175,6 @@ impl Node {
 
     pub fn set_epoch_tap(&mut self, tap: EpochTap) {
         self.rounds.epochs.tap = Some(tap);
-    }
-
-    /// Verifies the operator's setpoint and floods it.
-    pub fn submit_setpoint(
-        &mut self,
-        now: Instant,
-        setpoint: Signed<Setpoint>,
-    ) -> Result<(), SetpointError> {
-        self.submit_setpoint_at(now, self.get_fleet_time(now), setpoint)
-    }
-
-    /// The same at the `time` by which a gateway has admitted it, which it has even if the node lacks the fleet time.
-    pub fn submit_setpoint_at(
-        &mut self,
-        now: Instant,
-        time: Option<FleetTime>,
-        setpoint: Signed<Setpoint>,
-    ) -> Result<(), SetpointError> {
-        self.detect_pause(now);
-        let outcome = self
-            .command
-            .flood
-            .submit(now, time, setpoint, &self.manifest.parameters);
-        match outcome {
-            Ok(()) => self.handle_new_setpoint(now),
-            Err(_) => self.counters.rejected_setpoints += 1,
-        }
-        outcome
-    }
-
-    /// Takes the newest setpoint of an earlier process, so that no setpoint that it has superseded returns.
-    pub fn restore_setpoint(&mut self, setpoint: Signed<Setpoint>) {
-        self.command.flood.restore_setpoint(setpoint);
-    }
-
-    /// Takes what an earlier process stored for [`Self::handle_clock_reading`], before the first call of it.
-    /// A node saves its clock once it has a fleet time, so the saved clock also shows that it has run before.
-    pub fn restore_clock(&mut self, saved: SavedClock) {
-        self.rounds.clock.restore(saved);
-        (self.command.controller.iter_mut()).for_each(Controller::handle_restart);
-    }
-
-    /// Call it at the start and then about once a second, and store what it returns.
-    pub fn handle_clock_reading(
-        &mut self,
-        now: Instant,
-        reading: ClockReading,
-    ) -> Option<SavedClock> {
-        let has_most_sites = (self.command.get_newest_lease())
-            .is_some_and(|lease| lease.counts_most_sites(&self.manifest.parameters));
-        let saved = self
-            .rounds
-            .handle_clock_reading(now, reading, has_most_sites);
-        self.update_flood_clock(now);
-        if !self.command.has_recent_round(now)
-            && let Some(time) = self.rounds.clock.report_time(now)
-        {
-            (self.events).push_back((None, ServiceEvent::TimeEstimate(time)));
-        }
-        saved
     }
 
     /// Takes one poll of the battery. `None` means that it does not answer.
@@ -421,15 +339,10 @@ impl Node {
         if let Some(controller) = &mut self.command.controller {
             controller.get_device_mut().set_flood_delay(delay_s);
         }
+        self.confirm_rank(now);
         self.command.handle_setpoint(now);
         (self.rounds).handle_command(now, &self.command, &self.manifest.parameters);
         self.mark_all_links_pending();
-    }
-
-    /// Must follow every change of the fleet clock.
-    fn update_flood_clock(&mut self, now: Instant) {
-        self.command.flood.clock = self.get_fleet_time(now).map(|time| (time, now));
-        self.command.flood.is_clock_established = self.has_established_time();
     }
 
     fn mark_all_links_pending(&mut self) {
@@ -476,7 +389,7 @@ impl Node {
             rng: &mut self.rng,
         };
         step(&mut self.rounds, &mut context);
-        self.update_flood_clock(now);
+        self.review_setpoint(now);
         // Replacing the generator's key after each use erases the seeds of earlier masks.
         if self.rng.get_word_pos() > 0 {
             self.rng = ChaCha12Rng::from_rng(&mut self.rng);

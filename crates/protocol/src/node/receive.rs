@@ -97,11 +97,10 @@ impl Node {
                 announcement.age += link.estimate_transit(now, sent_at);
                 announcement.max_age += link.compute_max_transit(now, sent_at);
             }
-            if let Frame::TimeHint(hint) = &mut frame {
-                let transit = self.neighbors[link_index]
-                    .link
-                    .estimate_transit(now, sent_at);
-                hint.time.0 = hint.time.0.saturating_add(transit.as_millis() as u64);
+            if let Frame::TimeHint(hint) = frame {
+                let link = &self.neighbors[link_index].link;
+                let built_at = now - link.estimate_transit(now, sent_at);
+                (self.rounds.clock).handle_hint(link.peer.id, hint, built_at);
             }
             has_setpoint_frame |= matches!(frame, Frame::Setpoint { .. });
             self.handle_frame(now, link_index, frame, is_request)?;
@@ -123,41 +122,26 @@ impl Node {
         now: Instant,
         link_index: usize,
         setpoint: CompactSetpoint,
-        remaining_lifetime_ms: u32,
         is_request: bool,
     ) {
         let (flood, parameters) = (&mut self.command.flood, &self.manifest.parameters);
-        let id = setpoint.get_id();
-        let is_new = flood.is_new(id);
-        let accept = |signed| {
-            (flood.accept(
-                now,
-                signed,
-                &setpoint.extension,
-                remaining_lifetime_ms,
-                parameters,
-            ))
-            .is_ok()
+        let Some(id) = setpoint.get_id() else {
+            self.counters.rejected_setpoints += 1;
+            return;
         };
+        let is_new = flood.is_new(id);
+        let accept = |signed| flood.accept(now, signed, &setpoint, parameters).is_ok();
         if is_new && !setpoint.iterate_candidates(parameters).any(accept) {
             self.counters.rejected_setpoints += 1;
             return;
         }
-        let expiry_order = flood.merge_expiry(now, id, remaining_lifetime_ms);
-        if expiry_order.is_gt() {
-            for neighbor in &mut self.neighbors {
-                neighbor.flood = PeerFloodState::default();
-            }
-        }
         let peer_state = &mut self.neighbors[link_index].flood;
         // A peer that repeats a setpoint holds no newer one, whatever it has acknowledged before.
-        if is_request || expiry_order.is_lt() {
+        if is_request {
             *peer_state = PeerFloodState::default();
         }
-        if expiry_order.is_ge() {
-            flood.handle_acknowledgement(peer_state, id);
-        }
-        if is_new || expiry_order.is_gt() {
+        flood.handle_acknowledgement(peer_state, id);
+        if is_new {
             self.handle_new_setpoint(now);
         }
     }
@@ -177,11 +161,8 @@ impl Node {
                     rounds.handle_frame(context, link_index, &frame, is_request)
                 });
             }
-            Frame::Setpoint {
-                setpoint,
-                remaining_lifetime_ms,
-            } => {
-                self.receive_setpoint(now, link_index, setpoint, remaining_lifetime_ms, is_request)
+            Frame::Setpoint(setpoint) => {
+                self.receive_setpoint(now, link_index, setpoint, is_request)
             }
             Frame::SetpointAcknowledgement(id) => (self.command.flood)
                 .handle_acknowledgement(&mut self.neighbors[link_index].flood, id),
@@ -189,8 +170,11 @@ impl Node {
             Frame::SetpointCopyRequest => self.flood_timing.handle_copy_request(link_index),
             Frame::Mean(frame) => self.rounds.ratio.handle_mean_frame(link_index, frame),
             Frame::Diffusion(frame) => self.rounds.ratio.handle_diffusion_frame(link_index, frame),
-            Frame::TimeHint(hint) => self.rounds.clock.handle_hint(now, peer, hint),
-            Frame::SiteClock(time) => self.rounds.clock.handle_site_clock_time(now, peer, time),
+            Frame::CommandState(state) if peer.is_gateway() => {
+                let flood = &mut self.command.flood;
+                (flood.ranks).confirm_rank(state.confirmed_rank, flood.get_time());
+            }
+            Frame::TimeHint(_) | Frame::CommandState(_) => {}
             Frame::Unknown(frame) => {
                 // The link is up, so the peer would wait for this node until the epoch ends.
                 if let Some(id) = frame.get_epoch_id() {

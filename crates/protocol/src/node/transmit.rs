@@ -72,14 +72,10 @@ impl Node {
         {
             return None;
         }
-        if output.len() >= MAX_TIME_FRAMES_LENGTH
-            && let Some(hint) = self.rounds.build_time_hint(now)
-        {
-            Frame::TimeHint(hint).encode(&mut output);
-            if neighbor.link.peer.id.is_gateway()
-                && let Some(time) = self.rounds.clock.build_site_clock_time(now)
-            {
-                Frame::SiteClock(time).encode(&mut output);
+        if output.len() >= MAX_TIME_FRAMES_LENGTH && neighbor.link.peer.id.is_gateway() {
+            Frame::TimeHint(self.rounds.clock.build_hint(now)).encode(&mut output);
+            if self.identity.id.is_gateway() {
+                Frame::CommandState(self.command.flood.ranks.state).encode(&mut output);
             }
         }
         if output.len() >= MAX_RECORD_OVERHEAD && self.command.flood.needs_setpoint() {
@@ -101,11 +97,8 @@ impl Node {
     /// Writes the setpoint first, then epochs, then as many service messages as fit.
     fn write_frames(&mut self, now: Instant, link_index: usize, output: &mut &mut [u8]) {
         let neighbor = &mut self.neighbors[link_index];
-        let arrival = now + neighbor.link.liveness.get_round_trip() / 2;
         let capacity = output.len();
-        if let Some(frame) = self.command.flood.poll_frame(arrival, &mut neighbor.flood) {
-            #[cfg(feature = "frame-filter")]
-            let frame = (self.flood_filter)(frame);
+        if let Some(frame) = self.command.flood.poll_frame(&mut neighbor.flood) {
             frame.encode(output);
             self.extend_flood_frame(link_index, &frame, output);
         }

@@ -66,11 +66,6 @@ pub struct Election {
 }
 
 impl Election {
-    /// That of the term that the node follows or leads.
-    pub fn get_rank(&self) -> Option<Rank> {
-        self.current.map(|priority| priority.rank)
-    }
-
     pub fn new(now: Instant, id: NodeId, period: Duration) -> Self {
         Self {
             id,
@@ -93,10 +88,6 @@ impl Election {
     fn get_live_priority(&self, now: Instant) -> Option<Priority> {
         self.current
             .filter(|_| self.own_epoch.is_some() || now < self.stale_at)
-    }
-
-    pub fn is_in_gateway_term(&self, now: Instant) -> bool {
-        (self.get_live_priority(now)).is_some_and(|priority| !priority.is_site_term)
     }
 
     /// Whether the node would follow a new epoch with `priority`.
@@ -191,14 +182,6 @@ impl Election {
     /// Starts the next epoch at `time` if that is earlier than planned, or as soon after as allowed.
     pub fn hasten_start(&mut self, time: Instant) {
         self.start_at = self.start_at.min(self.earliest_start_at.max(time));
-    }
-
-    /// For a gateway that has no time to sign. It ends its own term, so that it follows any other.
-    pub fn postpone_start(&mut self, now: Instant) {
-        if self.own_epoch.take().is_some() {
-            self.stale_at = now;
-        }
-        self.start_at = now + MIN_STALE_MARGIN;
     }
 
     /// Stops initiating and listens first, so that a node that returns does not displace a working initiator.

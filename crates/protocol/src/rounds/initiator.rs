@@ -7,6 +7,7 @@ use super::stalls::{find_common_stall, has_stalling_peer};
 use super::{Context, Rounds};
 use crate::command::{Command, HeldLease};
 use crate::context::LinkActivity;
+use crate::fleet_clock::{Attendance, StatedTime};
 use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
 use crate::wire::lanes::{Gathered, Layout};
 use nexbridge_dispatch::{LaneUnit, Topic};
@@ -24,14 +25,7 @@ impl Rounds {
         if !self.election.is_start_due(now) {
             return;
         }
-        let mut time = None;
-        if self.id.is_gateway() {
-            time = self.clock.decide_time(now, context.peers.len());
-            // An isolated gateway needs no time for the results that its status shows.
-            if time.is_none() && (context.get_link_sets)().live != 0 {
-                return self.election.postpone_start(now);
-            }
-        }
+        let time = self.id.is_gateway().then(|| self.decide_time(context));
         let id = self.election.draw_next_id(context.rng);
         let held = context.command.get_newest_lease();
         if id.sequence == 0 {
@@ -55,14 +49,14 @@ impl Rounds {
             initiator: self.id,
             unit_exponent: LaneUnit::from_parameters(parameters).exponent,
             time,
-            is_time_provisional: !self.clock.is_established(),
             manifest_revision: parameters
                 .revision
                 .min(self.published_revision.unwrap_or(u64::MAX)),
             is_fleet_active: context.command.flood.may_be_active(now),
             stop_sequence: stop.is_stopped.then_some(stop.sequence),
-            superseded_before: time
-                .and_then(|time| context.command.flood.find_supersession_time(time)),
+            floor: time.map_or(0, |stated| {
+                (context.command.flood.ranks).take_announced_floor(stated.time)
+            }),
             starts_fast_instance: false,
             duration_ms: duration.as_millis().try_into().unwrap_or(u16::MAX),
             latency_ms: latency.as_millis().try_into().unwrap_or(u16::MAX),
@@ -115,9 +109,6 @@ impl Rounds {
             (context.command.get_newest_lease()).filter(|lease| lease.announced_at == now)
         {
             self.issuer.record_lease(lease);
-            if time.is_some() {
-                (self.clock).handle_own_lease(now, lease.counts_most_sites(parameters));
-            }
         }
         if renewed_end.is_some()
             && let Some(mut lease) = context.command.get_newest_lease()
@@ -127,6 +118,22 @@ impl Rounds {
         }
         self.hasten_urgent_result(now, parameters);
         self.collect_results(context);
+    }
+
+    fn decide_time(&mut self, context: &mut Context) -> StatedTime {
+        let (now, parameters) = (context.now, context.parameters);
+        let lease = (context.command.get_newest_lease())
+            .filter(|lease| now < lease.get_end() && lease.initiator.is_gateway());
+        let attendance = lease.map_or_else(Attendance::default, |lease| Attendance {
+            has_gateway_majority: lease.gateways.is_majority_of(parameters.gateways),
+            has_site: lease.get_site_count() > 0,
+            has_most_sites: lease.counts_most_sites(parameters),
+        });
+        let confirmed_rank = context.command.flood.ranks.state.confirmed_rank;
+        let stated =
+            (self.clock).decide_time(now, context.peers, confirmed_rank, attendance, context.rng);
+        context.command.flood.clock = Some((stated.time, now));
+        stated
     }
 
     /// Whether this gateway and those that have answered it within a period and a reply are a quorum.

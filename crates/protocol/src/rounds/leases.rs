@@ -249,9 +249,7 @@ impl Rounds {
         let initiator = epoch.announcement.statement.initiator;
         let report = RoundReport {
             fleet_time: self.clock.report_time(context.now),
-            is_time_provisional: !self.clock.is_established(),
-            unverified_time: self.clock.find_unverified_time(context.now),
-            site_clock_time: self.clock.find_site_clock_time(context.now),
+            is_time_provisional: self.clock.lacks_anchor(),
             age: context.now - epoch.started_at,
             usual_age: epoch.announcement.statement.get_duration() + lease.timing.period,
             initiator: Some(initiator),

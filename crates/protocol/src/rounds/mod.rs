@@ -29,7 +29,7 @@ pub use open_epochs::OpenEpochs;
 pub use sum_history::{EpochSums, SumHistory, SumRecord};
 
 use crate::context::Context;
-use crate::fleet_clock::{ClockReading, FleetClock, Recency, SavedClock, TimeHint};
+use crate::fleet_clock::{ClockReading, FleetClock, Recency, SavedClock};
 use crate::ratio::RatioConsensus;
 use crate::wire::announcement::{Announcement, EpochId, EpochResult, Rank};
 use crate::wire::frame::EpochFrame;
@@ -87,8 +87,8 @@ pub struct Rounds {
     pub peak_rating: Power,
     pub stalls: OwnStalls,
     id: NodeId,
-    /// Signs a gateway's announcements. `None` at a site.
-    secret: Option<SecretKey>,
+    /// Signs a gateway's announcements and conversions. `None` at a site.
+    pub secret: Option<SecretKey>,
     election: Election,
     probes: Probes,
     /// They are separate, so that no site can evict a gateway's term by starting many of its own.
@@ -179,14 +179,6 @@ impl Rounds {
         self.clock.handle_reading(now, reading, is_reference)
     }
 
-    /// Returns a hint while no gateway starts epochs, since one may then lack the time, and while the time is provisional.
-    pub fn build_time_hint(&self, now: Instant) -> Option<TimeHint> {
-        if self.election.is_in_gateway_term(now) && !self.clock.is_vote_open() {
-            return None;
-        }
-        self.clock.build_hint(now)
-    }
-
     /// The open epochs stay: their gathers may be waiting for this node, and a result that counts it may be renewed.
     pub fn handle_pause(&mut self, now: Instant, parameters: &FleetParameters) {
         self.ratio.discard_instances();
@@ -255,19 +247,9 @@ impl Rounds {
             (context.now, context.parameters, &announcement.statement);
         let timing = statement.get_timing(parameters);
         let priority = Priority::new(id.rank, statement, parameters);
-        let recency = (statement.get_stated_time()).map_or(Recency::Current, |time| {
-            self.clock.classify_time(now, time, timing)
+        let recency = (statement.time).map_or(Recency::Current, |stated| {
+            self.clock.classify_time(now, stated.time, timing)
         });
-        // A gateway corrects its provisional time in either direction.
-        let is_correction = recency == Recency::Outdated
-            && !self.clock.is_established()
-            && (self.election.get_rank() == Some(id.rank)
-                || !self.election.is_in_gateway_term(now));
-        let recency = if is_correction {
-            Recency::Current
-        } else {
-            recency
-        };
         let is_accepted =
             recency == Recency::Ahead || self.election.accepts_priority(now, priority);
         // The last leases of a displaced term must reach all of its sites, so that they end together.
@@ -279,11 +261,11 @@ impl Rounds {
             return;
         }
         // The link is up, so the peer would wait for this node until the epoch ends.
-        if matches!(recency, Recency::Outdated | Recency::Disputed) {
+        if recency == Recency::Outdated {
             let up_link_count = context.up_links.iter().filter(|is_up| **is_up).count();
             let peer = context.peers[link_index];
             if !(announcement.is_valid(id, parameters)
-                && (self.clock).resolve_dispute(now, recency, peer, up_link_count))
+                && (self.clock).resolve_dispute(now, peer, up_link_count))
             {
                 return self.epochs.decline(link_index, id);
             }
@@ -343,13 +325,20 @@ impl Rounds {
     }
 
     /// Sets the clock by a valid `announcement`, and returns the start of its epoch.
-    fn handle_announced_time(&mut self, context: &Context, announcement: &Announcement) -> Instant {
+    fn handle_announced_time(
+        &mut self,
+        context: &mut Context,
+        announcement: &Announcement,
+    ) -> Instant {
         let Announcement { statement, age, .. } = announcement;
-        let Some(time) = statement.get_stated_time() else {
+        let Some(time) = statement.time else {
             return context.now - *age;
         };
         let timing = statement.get_timing(context.parameters);
-        (self.clock).handle_signed_time(context.now, time, *age, statement.get_duration(), timing)
+        let (now, duration) = (context.now, statement.get_duration());
+        let started_at = (self.clock).handle_signed_time(now, time, *age, duration, timing);
+        context.command.flood.clock = self.clock.get_time(now).map(|time| (time, now));
+        started_at
     }
 
     fn open_epoch(
@@ -375,9 +364,8 @@ impl Rounds {
             }
             (self.initial_revision).get_or_insert(statement.manifest_revision);
             let flood = &mut context.command.flood;
-            let unannounced = (flood.superseded_before)
-                .filter(|_| statement.manifest_revision < parameters.revision);
-            flood.superseded_before = statement.superseded_before.max(unannounced);
+            flood.ranks.raise_floor(statement.floor, flood.get_time());
+            flood.ranks.confirm_rank(statement.floor, flood.get_time());
             if context.command.flood.announced_stop_sequence != statement.stop_sequence {
                 context.command.flood.announced_stop_sequence = statement.stop_sequence;
                 context.command.handle_setpoint(now);

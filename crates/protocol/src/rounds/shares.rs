@@ -109,7 +109,7 @@ impl ShareWindow {
 impl Rounds {
     /// Returns the time by which limits start and end, if one is trusted.
     pub(super) fn get_trusted_time(&self, now: Instant) -> Option<FleetTime> {
-        (self.clock.get_time(now)).filter(|_| self.clock.is_established())
+        self.clock.get_stated_time(now)?.to_anchored_time()
     }
 
     /// Gives the controller its share for the epoch `id`, before it builds its offer.
@@ -127,7 +127,7 @@ impl Rounds {
         let mut announced_cap = None;
         if id.rank.is_gateway_term() {
             // All sites must agree on the epoch in which a timed limit starts or ends.
-            time = statement.time.filter(|_| !statement.is_time_provisional);
+            time = statement.time.and_then(|stated| stated.to_anchored_time());
             announced_cap = statement.circulation_cap;
             if announced_cap.is_some() {
                 self.record_announcement(context, id, statement, started_at);

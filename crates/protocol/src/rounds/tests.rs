@@ -8,6 +8,7 @@ use crate::wire::announcement::*;
 use crate::wire::frame::{EpochFrame, Frame};
 use crate::wire::lanes::{EPOCH_LANE_COUNT, EpochSum, Layout, MAX_LANE_COUNT};
 use crate::wire::lease::*;
+use crate::{StatedTime, UtcOffset};
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Lease, LeaseTiming, Offer, Topic};
 use nexbridge_push_sum::gather::{GatherMessage, LinkSets, LinkState, Role};
 use nexbridge_types::*;
@@ -21,6 +22,17 @@ const GATEWAY_SECRET: SecretKey = SecretKey::from_bytes([1; 32]);
 const LIAR_SECRET: SecretKey = SecretKey::from_bytes([2; 32]);
 const PERIOD: Duration = Duration::from_millis(750);
 const TIME_ORIGIN_MS: u64 = 1_800_000_000_000;
+
+fn build_stated_time(fleet_time: FleetTime) -> StatedTime {
+    let lag_ms = MeshTime::from_era(MeshTime::PROVISIONAL_ERA + 1).0;
+    StatedTime {
+        time: MeshTime(fleet_time.0 + lag_ms),
+        utc: UtcOffset {
+            lag_ms,
+            anchor_version: 1,
+        },
+    }
+}
 
 struct Site {
     now: Instant,
@@ -97,12 +109,13 @@ impl Site {
             manifest_revision: 1,
             is_fleet_active: false,
             stop_sequence: None,
-            superseded_before: None,
+            floor: 0,
             starts_fast_instance: false,
-            is_time_provisional: false,
             initiator,
             unit_exponent: unit.exponent,
-            time: initiator.is_gateway().then(|| self.get_true_time()),
+            time: initiator
+                .is_gateway()
+                .then(|| build_stated_time(self.get_true_time())),
             duration_ms: 400,
             latency_ms: 400,
             base_period: PERIOD.into(),
@@ -144,7 +157,12 @@ impl Site {
     }
 
     fn get_time_error_ms(&self) -> u64 {
-        let time = self.rounds.clock.get_time(self.now).unwrap();
+        let time = self
+            .rounds
+            .clock
+            .get_stated_time(self.now)
+            .unwrap()
+            .to_fleet_time();
         time.0.abs_diff(self.get_true_time().0)
     }
 }
@@ -164,7 +182,7 @@ fn altered_rank_result_unit_latency_or_time_of_a_gateway_is_ignored() {
         |_, statement| statement.initiator = LIAR,
         |_, statement| statement.unit_exponent += 1,
         |_, statement| statement.latency_ms = u16::MAX,
-        |_, statement| statement.time.as_mut().unwrap().0 += 3_600_000,
+        |_, statement| statement.time.as_mut().unwrap().time.0 += 3_600_000,
         |_, statement| alter_lease(statement, |lease| lease.result.totals.lanes[0] -= 1),
         |_, statement| alter_lease(statement, |lease| lease.times.start.0 = 0),
     ];
@@ -213,7 +231,7 @@ fn terms_of_a_site_neither_displace_a_live_gateway_nor_evict_its_history() {
 fn lease_of_a_site_holds_no_command_and_states_only_what_the_manifest_allows() {
     let alterations: [fn(&mut Statement); 5] = [
         |statement| statement.initiator = GATEWAY,
-        |statement| statement.time = Some(FleetTime(TIME_ORIGIN_MS * 2)),
+        |statement| statement.time = Some(build_stated_time(FleetTime(TIME_ORIGIN_MS * 2))),
         |statement| statement.unit_exponent += 1,
         |statement| alter_lease(statement, |lease| lease.result.totals.unit.exponent += 1),
         |statement| {

@@ -4,14 +4,12 @@ use super::DatagramError;
 use super::lanes::Layout;
 use super::lease::{AnnouncedLease, CoarsePower, Milliseconds};
 use super::record::{decode_value, encode_value};
-use crate::fleet_clock::{TimeHint, TimeSource};
+use crate::StatedTime;
 use bytes::BufMut;
 use nexbridge_dispatch::{FleetTotals, INSTANT_MARGIN, LANE_COUNT, LaneUnit, LeaseTiming, Topic};
 use nexbridge_types::service::TotalsSource;
 use nexbridge_types::signed::{Signature, is_valid_signature, sign_bytes};
-use nexbridge_types::{
-    Encoded, FleetParameters, FleetTime, GatewaySet, Instant, NodeId, Power, SecretKey,
-};
+use nexbridge_types::{Encoded, FleetParameters, GatewaySet, Instant, NodeId, Power, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
@@ -95,18 +93,16 @@ pub struct Statement {
     pub topic: Topic,
     pub initiator: NodeId,
     pub unit_exponent: u8,
-    /// The fleet time at the start of the epoch. Only a gateway states one.
-    pub time: Option<FleetTime>,
-    /// Whether no lease under that time has counted most sites yet.
-    pub is_time_provisional: bool,
+    /// As of the start of the epoch. Only a gateway states one.
+    pub time: Option<StatedTime>,
     /// That of the initiator's manifest.
     pub manifest_revision: u64,
     /// Whether the initiator holds a setpoint that no stop or release voids, so that the sites move power.
     pub is_fleet_active: bool,
     /// While the initiator is stopped, the sequence of its newest release. Only a gateway's counts.
     pub stop_sequence: Option<u64>,
-    /// A setpoint whose key has been removed has replaced those issued before this. Only a gateway's counts.
-    pub superseded_before: Option<FleetTime>,
+    /// Setpoints with a lower rank are superseded. Only a gateway's counts.
+    pub floor: u64,
     /// Whether the sites start an instance of ratio consensus that does not wait for the epochs.
     pub starts_fast_instance: bool,
     /// Whether a neighbor of the initiator has just fallen silent, so that many other sites may have. Only a gateway's
@@ -154,11 +150,6 @@ impl Statement {
             Basis::Lease(lease) => Some(lease),
             Basis::None | Basis::Inherited { .. } => None,
         }
-    }
-
-    pub(crate) fn get_stated_time(&self) -> Option<TimeHint> {
-        let source = TimeSource::from_signed_time(self.is_time_provisional);
-        self.time.map(|time| TimeHint { time, source })
     }
 
     pub(crate) fn get_duration(&self) -> Duration {

@@ -9,13 +9,12 @@ use super::mix::{DiffusionFrame, MeanFrame};
 use super::record::{
     MAX_RECORD_OVERHEAD, decode_record, decode_value, encode_record, encode_value,
 };
-use super::setpoint::CompactSetpoint;
+use super::setpoint::{CompactSetpoint, SetpointId};
 use super::stream::{Segment, StreamAcknowledgement};
-use crate::TimeHint;
+use crate::{CommandState, TimeHint};
 use bytes::{Buf, BufMut};
+use nexbridge_types::Channel;
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
-use nexbridge_types::signed::Signature;
-use nexbridge_types::{Channel, FleetTime, Setpoint, Signed};
 
 const EPOCH_TAG: u8 = 0x00;
 const ANNOUNCEMENT_FLAG: u8 = 0x01;
@@ -28,37 +27,15 @@ const STREAM_ACKNOWLEDGEMENT_TAG: u8 = 0x08;
 const SETPOINT_REQUEST_TAG: u8 = 0x09;
 const SETPOINT_COPY_REQUEST_TAG: u8 = 0x0a;
 const TIME_HINT_TAG: u8 = 0x10;
-const SITE_CLOCK_TAG: u8 = 0x11;
+const COMMAND_STATE_TAG: u8 = 0x11;
 const MEAN_TAG: u8 = 0x20;
 const DIFFUSION_TAG: u8 = 0x21;
 
 /// Upper bound of the length of an epoch frame without its announcement and its lanes.
 pub const EPOCH_OVERHEAD: usize = MAX_RECORD_OVERHEAD + 42;
-/// Upper bound of the length of a time hint and a site clock together.
-pub const MAX_TIME_FRAMES_LENGTH: usize = 32;
+/// Upper bound of the length of a time hint and a command state together.
+pub const MAX_TIME_FRAMES_LENGTH: usize = 88;
 pub const MESSAGE_OVERHEAD: usize = MAX_RECORD_OVERHEAD + 1;
-
-/// Orders setpoints. The signature's prefix breaks a tie between two operators.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SetpointId {
-    pub sequence: u64,
-    pub signature_prefix: u32,
-}
-
-impl SetpointId {
-    pub(super) fn new(sequence: u64, signature: &Signature) -> Self {
-        Self {
-            sequence,
-            signature_prefix: signature.r_bytes().as_slice().get_u32_le(),
-        }
-    }
-}
-
-impl From<&Signed<Setpoint>> for SetpointId {
-    fn from(signed: &Signed<Setpoint>) -> Self {
-        Self::new(signed.value.sequence, &signed.signature)
-    }
-}
 
 #[derive(Clone)]
 pub struct EpochFrame {
@@ -75,10 +52,7 @@ pub struct EpochFrame {
 )]
 pub enum Frame<'a> {
     Epoch(EpochFrame),
-    Setpoint {
-        setpoint: CompactSetpoint,
-        remaining_lifetime_ms: u32,
-    },
+    Setpoint(CompactSetpoint),
     /// Names the newest setpoint that the sender holds.
     SetpointAcknowledgement(SetpointId),
     /// The sender has dropped its setpoint, and holds none.
@@ -91,10 +65,10 @@ pub enum Frame<'a> {
     },
     Segment(Segment<'a>),
     StreamAcknowledgement(StreamAcknowledgement),
-    /// Only a gateway sets its clock by it.
+    /// For a gateway.
     TimeHint(TimeHint),
-    /// For a gateway: the time by the sending site's own clocks, or by those of the sending gateway's sites.
-    SiteClock(FleetTime),
+    /// Between gateways.
+    CommandState(CommandState),
     Mean(MeanFrame),
     Diffusion(DiffusionFrame),
     /// A frame of a later release, or of an epoch whose layout this release cannot read.
@@ -134,18 +108,13 @@ impl<'a> Frame<'a> {
                     encode_value(&frame.message, body);
                 });
             }
-            Self::Setpoint {
-                setpoint,
-                remaining_lifetime_ms,
-            } => encode_record(SETPOINT_TAG, output, |body| {
-                body.put_u32_le(*remaining_lifetime_ms);
-                encode_value(setpoint, body);
-            }),
+            Self::Setpoint(setpoint) => {
+                encode_record(SETPOINT_TAG, output, |body| encode_value(setpoint, body))
+            }
             Self::SetpointAcknowledgement(id) => {
                 encode_record(SETPOINT_ACKNOWLEDGEMENT_TAG, output, |body| {
-                    body.put_u64_le(id.sequence);
-                    body.put_u32_le(id.signature_prefix);
-                });
+                    encode_value(id, body)
+                })
             }
             Self::SetpointRequest => encode_record(SETPOINT_REQUEST_TAG, output, |_| {}),
             Self::SetpointCopyRequest => encode_record(SETPOINT_COPY_REQUEST_TAG, output, |_| {}),
@@ -165,8 +134,8 @@ impl<'a> Frame<'a> {
             Self::TimeHint(hint) => {
                 encode_record(TIME_HINT_TAG, output, |body| encode_value(hint, body))
             }
-            Self::SiteClock(time) => {
-                encode_record(SITE_CLOCK_TAG, output, |body| encode_value(time, body))
+            Self::CommandState(state) => {
+                encode_record(COMMAND_STATE_TAG, output, |body| encode_value(state, body))
             }
             Self::Mean(frame) => encode_record(MEAN_TAG, output, |body| frame.encode(body)),
             Self::Diffusion(frame) => {
@@ -185,14 +154,8 @@ impl<'a> Frame<'a> {
         let body = &mut body;
         Ok(match tag {
             _ if is_epoch_tag(tag) => decode_epoch_frame(tag, body)?.map_or(unknown, Self::Epoch),
-            SETPOINT_TAG => Self::Setpoint {
-                remaining_lifetime_ms: body.try_get_u32_le()?,
-                setpoint: CompactSetpoint::decode(body)?,
-            },
-            SETPOINT_ACKNOWLEDGEMENT_TAG => Self::SetpointAcknowledgement(SetpointId {
-                sequence: body.try_get_u64_le()?,
-                signature_prefix: body.try_get_u32_le()?,
-            }),
+            SETPOINT_TAG => Self::Setpoint(CompactSetpoint::decode(body)?),
+            SETPOINT_ACKNOWLEDGEMENT_TAG => Self::SetpointAcknowledgement(decode_value(body)?),
             SETPOINT_REQUEST_TAG => Self::SetpointRequest,
             SETPOINT_COPY_REQUEST_TAG => Self::SetpointCopyRequest,
             MESSAGE_TAG => Self::Message {
@@ -206,7 +169,7 @@ impl<'a> Frame<'a> {
             }),
             STREAM_ACKNOWLEDGEMENT_TAG => Self::StreamAcknowledgement(decode_value(body)?),
             TIME_HINT_TAG => Self::TimeHint(decode_value(body)?),
-            SITE_CLOCK_TAG => Self::SiteClock(decode_value(body)?),
+            COMMAND_STATE_TAG => Self::CommandState(decode_value(body)?),
             MEAN_TAG => Self::Mean(MeanFrame::decode(body)?),
             DIFFUSION_TAG => Self::Diffusion(DiffusionFrame::decode(body)?),
             _ => unknown,

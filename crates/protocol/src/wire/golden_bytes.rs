@@ -2,7 +2,7 @@
 
 use super::announcement::{Announcement, Statement};
 use super::datagram::{Acknowledgement, Header, Kind, LinkHeader, Timestamp};
-use super::frame::{EpochFrame, Frame, SetpointId};
+use super::frame::{EpochFrame, Frame};
 use super::lanes::{EpochMessage, EpochSum, Layout};
 use super::mix::MixFrame;
 use super::parameters::LinkParameters;
@@ -41,14 +41,8 @@ fn frames_are_unchanged() {
             is_recipient_counted: true,
             message: golden.build_sample(),
         }),
-        Frame::Setpoint {
-            setpoint: golden.build_sample(),
-            remaining_lifetime_ms: 1,
-        },
-        Frame::SetpointAcknowledgement(SetpointId {
-            sequence: 1,
-            signature_prefix: 2,
-        }),
+        Frame::Setpoint(golden.build_sample()),
+        Frame::SetpointAcknowledgement(golden.build_sample()),
         Frame::SetpointRequest,
         Frame::SetpointCopyRequest,
         Frame::Message {
@@ -58,7 +52,7 @@ fn frames_are_unchanged() {
         Frame::Segment(golden.build_sample()),
         Frame::StreamAcknowledgement(golden.build_sample()),
         Frame::TimeHint(golden.build_sample()),
-        Frame::SiteClock(golden.build_sample()),
+        Frame::CommandState(golden.build_sample()),
         Frame::Mean(build_mix_frame()),
         Frame::Diffusion(build_mix_frame()),
     ];

@@ -1,25 +1,52 @@
 //! A signed setpoint without the fields that the recipient's manifest supplies.
 
 use super::DatagramError;
-use super::frame::SetpointId;
 use super::record::decode_value;
-use nexbridge_types::signed::Signature;
-use nexbridge_types::{FleetParameters, FleetTime, GatewaySet, Power, Setpoint, Signed};
+use bytes::Buf;
+use nexbridge_types::signed::{Signable, Signature, is_valid_signature, sign_bytes};
+use nexbridge_types::{
+    FleetParameters, GatewaySet, Power, SecretKey, Setpoint, SetpointTimes, Signed,
+};
 use serde::{Deserialize, Serialize};
 
 /// A node forwards no longer extension, so that the frame always fits a datagram.
 const MAX_EXTENSION_LENGTH: usize = 256;
+
+/// Orders setpoints. The signature's prefix breaks a tie between two operators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SetpointId {
+    pub times: SetpointTimes,
+    #[serde(with = "postcard::fixint::le")]
+    pub signature_prefix: u32,
+}
+
+/// A gateway's statement of the mesh times of a setpoint that its operator has dated by the fleet time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Conversion {
+    times: SetpointTimes,
+    gateway_index: u8,
+    signature: Signature,
+}
+
+/// What a [`Conversion`] signs: its times, and the operator's signature.
+#[derive(Serialize)]
+struct ConversionStatement(SetpointTimes, Signature);
+
+impl Signable for ConversionStatement {
+    const DOMAIN: &'static str = "nexbridge setpoint conversion v1\0";
+}
 
 /// The signature still covers the fleet id and the whole operator key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompactSetpoint {
     pub sequence: u64,
     pub power: Power,
-    issued_at: FleetTime,
+    issued_at_ms: u64,
     lifetime_ms: u32,
     gateways: GatewaySet,
     operator_key_prefix: [u8; 2],
     signature: Signature,
+    conversion: Option<Conversion>,
     /// The fields that later levels append to the signed bytes. A node verifies and forwards them unchanged.
     pub extension: Vec<u8>,
 }
@@ -29,13 +56,24 @@ impl CompactSetpoint {
         Self {
             sequence: value.sequence,
             power: value.power,
-            issued_at: value.issued_at,
+            issued_at_ms: value.issued_at_ms,
             lifetime_ms: value.lifetime_ms,
             gateways: value.gateways,
             operator_key_prefix: std::array::from_fn(|index| value.operator_key.0[index]),
             signature: *signature,
+            conversion: None,
             extension: extension.to_vec(),
         }
+    }
+
+    /// `secret` is that of the gateway with `gateway_index`.
+    pub fn add_conversion(&mut self, times: SetpointTimes, gateway_index: u8, secret: &SecretKey) {
+        let bytes = ConversionStatement(times, self.signature).to_signed_bytes();
+        self.conversion = Some(Conversion {
+            times,
+            gateway_index,
+            signature: sign_bytes(&bytes, secret),
+        });
     }
 
     pub(super) fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
@@ -46,8 +84,22 @@ impl CompactSetpoint {
         Ok(setpoint)
     }
 
-    pub fn get_id(&self) -> SetpointId {
-        SetpointId::new(self.sequence, &self.signature)
+    /// Returns `None` unless exactly one of the operator and a gateway has stated its mesh times.
+    pub fn get_id(&self) -> Option<SetpointId> {
+        let signed_times = SetpointTimes::from_signed_fields(self.sequence, self.issued_at_ms);
+        Some(SetpointId {
+            times: signed_times.xor(self.conversion.map(|conversion| conversion.times))?,
+            signature_prefix: self.signature.r_bytes().as_slice().get_u32_le(),
+        })
+    }
+
+    /// Whether it has no conversion, or one that a gateway of the manifest has signed.
+    pub fn is_conversion_valid(&self, parameters: &FleetParameters) -> bool {
+        self.conversion.is_none_or(|conversion| {
+            let bytes = ConversionStatement(conversion.times, self.signature).to_signed_bytes();
+            (parameters.get_gateway_key(conversion.gateway_index))
+                .is_some_and(|key| is_valid_signature(bytes, conversion.signature, &key))
+        })
     }
 
     /// Returns one unverified setpoint for each of the `operator_keys` that has the prefix.
@@ -62,7 +114,7 @@ impl CompactSetpoint {
                     fleet_id: parameters.fleet_id,
                     sequence: self.sequence,
                     power: self.power,
-                    issued_at: self.issued_at,
+                    issued_at_ms: self.issued_at_ms,
                     lifetime_ms: self.lifetime_ms,
                     gateways: self.gateways,
                     operator_key: *key,

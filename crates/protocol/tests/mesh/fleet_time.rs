@@ -1,24 +1,28 @@
-//! Fleet time across restarts, reboots and merges, with wrong wall clocks.
+//! The mesh time and the fleet time across restarts, reboots and merges, with wrong wall clocks.
 
 use crate::network::{Network, WALL_ORIGIN_MS, build_ring_manifest};
-use nexbridge_types::NodeId;
+use nexbridge_types::{FleetTime, MeshTime, NodeId};
 use std::ops::Range;
 
 const DAY_MS: i64 = 86_400_000;
 
-/// Starts a ring in which gateway `g<i>` links to the three sites from `i` on.
+/// Starts a ring in which gateway `g<i>` links to the three sites from `i` on, and to the other gateways.
 fn start_ring(site_count: u32, gateway_count: u8) -> Network {
     let mut manifest = build_ring_manifest(site_count, gateway_count);
     for index in 0..gateway_count {
         let site_ids = [1, 2].map(|offset| NodeId(u32::from(index) + offset));
         (manifest.links).extend(site_ids.map(|id| (id, NodeId::from_gateway_index(index))));
     }
+    let gateway_ids = Vec::from_iter((0..gateway_count).map(NodeId::from_gateway_index));
+    for (index, id) in gateway_ids.iter().enumerate() {
+        (manifest.links).extend(gateway_ids[..index].iter().map(|other| (*other, *id)));
+    }
     Network::start(manifest)
 }
 
-/// Returns the host's fleet time minus the true time.
+/// Returns the host's anchored time minus the true time.
 fn get_error_ms(network: &Network, index: usize) -> Option<i64> {
-    let time = network.hosts[index].node.get_fleet_time(network.now)?;
+    let time = network.hosts[index].node.get_anchored_time(network.now)?;
     Some(time.0 as i64 - WALL_ORIGIN_MS - network.now.0 as i64 / 1000)
 }
 
@@ -57,6 +61,39 @@ fn reboot_hosts(network: &mut Network, indexes: impl IntoIterator<Item = usize>)
     }
 }
 
+fn get_mesh_time(network: &Network, index: usize) -> MeshTime {
+    network.hosts[index]
+        .node
+        .get_mesh_time(network.now)
+        .unwrap()
+}
+
+/// Returns the host's mesh time minus the true time. It is constant within an era.
+fn get_mesh_origin_ms(network: &Network, index: usize) -> u64 {
+    get_mesh_time(network, index).0 - network.now.0 / 1000
+}
+
+/// Does what `nexbridge fleet set-time` does, on a machine whose clock is wrong by `offset_ms`.
+fn set_anchor(network: &mut Network, index: usize, offset_ms: i64) {
+    let fleet_time = FleetTime((WALL_ORIGIN_MS + offset_ms) as u64 + network.now.0 / 1000);
+    let time = get_mesh_time(network, index);
+    network.hosts[index].node.set_anchor(time, fleet_time);
+}
+
+/// No host has an anchor after `seconds`, and the sites follow a setpoint nevertheless.
+#[track_caller]
+fn assert_power_without_anchor(network: &mut Network, seconds: f64) {
+    let site_count = network.manifest.parameters.site_count as usize;
+    network.run_for(seconds);
+    assert_no_time(network, 0..network.hosts.len());
+    let rank = get_mesh_time(network, site_count).to_rank();
+    network.submit_setpoint(site_count, network.build_setpoint(rank, 600_000, 30_000));
+    network.run_for(1.0);
+    network.assert_power(0..site_count, 600_000);
+    let round = network.hosts[0].observer.round.unwrap();
+    assert_eq!((round.fleet_time, round.is_time_provisional), (None, true));
+}
+
 #[test]
 fn restart_of_every_process_keeps_the_time_although_every_wall_clock_steps() {
     let mut network = Network::start(build_ring_manifest(6, 3));
@@ -68,32 +105,148 @@ fn restart_of_every_process_keeps_the_time_although_every_wall_clock_steps() {
 }
 
 #[test]
-fn neighbors_outvote_the_wall_clocks_of_the_gateways_and_of_one_site_after_a_blackout() {
-    for offset_ms in [DAY_MS, -DAY_MS] {
-        for wrong_indexes in [8..11, 2..3] {
+fn blackout_starts_a_later_era_whatever_the_wall_clocks_show() {
+    let mut network = start_ring(6, 3);
+    for offset_ms in [DAY_MS, -DAY_MS, 0] {
+        let era = get_mesh_time(&network, 0).get_era();
+        set_wall_offsets(&mut network, 0..9, offset_ms);
+        // One gateway has also lost its disk.
+        network.machines[6].saved_clock = None;
+        reboot_hosts(&mut network, 0..9);
+        network.run_for(6.0);
+        assert!((0..9).all(|index| get_mesh_time(&network, index).get_era() > era));
+    }
+}
+
+#[test]
+fn gateways_that_reboot_continue_the_mesh_time_of_the_sites() {
+    for (gateway_count, is_cut_off) in [(1, false), (3, false), (1, true), (3, true)] {
+        let mut network = start_ring(8, gateway_count);
+        let (origin_ms, gateways) = (get_mesh_origin_ms(&network, 4), 8..network.hosts.len());
+        set_wall_offsets(&mut network, gateways.clone(), DAY_MS);
+        if is_cut_off {
+            network.partition(&Vec::from_iter(gateways.clone()));
+        }
+        reboot_hosts(&mut network, gateways.clone());
+        network.run_for(10.0);
+        network.blocked.clear();
+        assert_error(&mut network, 6, 0..gateways.end, 0);
+        assert!(
+            (0..gateways.end)
+                .all(|index| get_mesh_origin_ms(&network, index).abs_diff(origin_ms) < 50)
+        );
+    }
+}
+
+#[test]
+fn minority_that_reboots_starts_no_era_and_takes_that_of_the_fleet() {
+    let mut network = start_ring(8, 3);
+    let origin_ms = get_mesh_origin_ms(&network, 4);
+    network.partition(&[0, 1, 8]);
+    reboot_hosts(&mut network, [0, 1, 8]);
+    network.run_for(20.0);
+    assert!(!get_mesh_time(&network, 0).is_established());
+    assert_eq!(network.get_site_count(8), Some(2));
+    network.blocked.clear();
+    assert_error(&mut network, 6, 0..11, 0);
+    assert!((0..11).all(|index| get_mesh_origin_ms(&network, index).abs_diff(origin_ms) < 50));
+}
+
+#[test]
+fn one_wrong_clock_among_the_gateways_or_the_sites_is_outvoted_after_a_blackout() {
+    for offset_ms in [DAY_MS, -DAY_MS, 3_000] {
+        for wrong_index in [2, 8, 9] {
             let mut network = start_ring(8, 3);
-            set_wall_offsets(&mut network, wrong_indexes, offset_ms);
+            network.machines[wrong_index].wall_offset_ms = offset_ms;
             reboot_hosts(&mut network, 0..11);
             assert_error(&mut network, 10, 0..11, 0);
         }
     }
 }
 
+/// The sites lack real-time clocks and resume where they were, or the gateways' clocks are fast. Both look the same.
 #[test]
-fn wall_clocks_that_were_wrong_before_a_blackout_vote_with_their_saved_offsets() {
-    let mut network = Network::start(build_ring_manifest(6, 1));
-    for (index, machine) in network.machines.iter_mut().enumerate() {
-        machine.wall_offset_ms = 60_000 * (index as i64 + 1);
+fn anchor_waits_while_the_gateways_and_the_sites_disagree() {
+    for gateway_count in [1, 3] {
+        for is_repaired_by_operator in [false, true] {
+            let mut network = start_ring(8, gateway_count);
+            let host_count = network.hosts.len();
+            set_wall_offsets(&mut network, 8..host_count, 7_200_000);
+            reboot_hosts(&mut network, 0..host_count);
+            assert_power_without_anchor(&mut network, 20.0);
+            if is_repaired_by_operator {
+                set_anchor(&mut network, host_count - 1, 7_200_000);
+            } else {
+                set_wall_offsets(&mut network, 0..8, 7_200_000);
+            }
+            assert_error(&mut network, 3, 0..host_count, 7_200_000);
+            network.assert_power(0..8, 600_000);
+        }
     }
+}
+
+#[test]
+fn clocks_that_were_synchronized_vote_only_once_they_are_again() {
+    let mut network = start_ring(8, 3);
+    (network.machines.iter_mut()).for_each(|machine| machine.is_synchronized = true);
     network.run_for(1.0);
-    reboot_hosts(&mut network, 0..7);
-    assert_error(&mut network, 6, 0..7, 0);
+    (network.machines.iter_mut()).for_each(|machine| machine.is_synchronized = false);
+    reboot_hosts(&mut network, 0..11);
+    assert_power_without_anchor(&mut network, 10.0);
+    for machine in &mut network.machines[8..] {
+        (machine.wall_offset_ms, machine.is_synchronized) = (7_200_000, true);
+    }
+    assert_error(&mut network, 3, 0..11, 7_200_000);
+}
+
+#[test]
+fn clocks_that_were_wrong_or_have_gone_back_vote_only_once_they_are_set() {
+    for (offset_ms, wrong_duration_s) in [(DAY_MS, 1.0), (-15_000, 0.0)] {
+        let mut network = start_ring(6, 1);
+        set_wall_offsets(&mut network, 0..7, offset_ms);
+        network.run_for(wrong_duration_s);
+        reboot_hosts(&mut network, 0..7);
+        assert_power_without_anchor(&mut network, 30.0);
+        set_wall_offsets(&mut network, 0..7, 0);
+        assert_error(&mut network, 3, 0..7, 0);
+    }
+}
+
+#[test]
+fn new_anchor_moves_the_fleet_time_of_every_node_and_no_mesh_time() {
+    let mut network = start_ring(6, 3);
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
+    let origin_ms = get_mesh_origin_ms(&network, 4);
+    for (index, offset_ms) in [(6, DAY_MS), (7, -DAY_MS), (8, DAY_MS)] {
+        set_anchor(&mut network, index, offset_ms);
+        for _ in 0..15 {
+            network.run_for(0.2);
+            network.assert_power(0..6, 600_000);
+        }
+        assert_error(&mut network, 1, 0..9, offset_ms);
+    }
+    assert!(get_mesh_origin_ms(&network, 4).abs_diff(origin_ms) < 50);
+}
+
+#[test]
+fn saved_clock_of_release_0_3_0_continues_as_the_first_anchor() {
+    let mut network = start_ring(6, 3);
+    for index in 0..9 {
+        let mut saved = serde_json::to_value(network.machines[index].saved_clock).unwrap();
+        saved["fleet_time"] = (saved["fleet_time"].as_u64().unwrap() + 40_000).into();
+        saved["established"] = serde_json::Value::Null;
+        saved.as_object_mut().unwrap().remove("mesh").unwrap();
+        network.machines[index].saved_clock = serde_json::from_value(saved).unwrap();
+        network.hosts[index] = network.start_host(index);
+    }
+    assert_error(&mut network, 8, 0..9, 40_000);
+    assert!(get_mesh_time(&network, 4).is_established());
 }
 
 #[test]
 fn wall_clocks_that_a_blackout_has_reset_do_not_vote() {
     let mut network = start_ring(6, 1);
-    set_wall_offsets(&mut network, 1..7, -DAY_MS);
+    set_wall_offsets(&mut network, 0..6, -DAY_MS);
     reboot_hosts(&mut network, 0..7);
     assert_error(&mut network, 6, 0..7, 0);
 }
@@ -138,7 +291,7 @@ fn gateway_that_was_isolated_without_a_time_does_not_stall_another_term() {
 }
 
 #[test]
-fn gateway_whose_time_is_behind_catches_up_and_sets_no_site_back() {
+fn gateway_that_has_lost_its_disk_and_its_clock_sets_no_site_back() {
     let mut network = start_ring(6, 1);
     for index in [0, 6] {
         network.machines[index].wall_offset_ms = -DAY_MS;
@@ -147,9 +300,8 @@ fn gateway_whose_time_is_behind_catches_up_and_sets_no_site_back() {
     network.partition(&[0, 6]);
     reboot_hosts(&mut network, [0, 6]);
     network.run_for(5.0);
-    assert_error(&mut network, 1, 6..7, -DAY_MS);
     network.blocked.clear();
-    assert_error(&mut network, 5, 1..6, 0);
+    assert_error(&mut network, 15, 1..6, 0);
     assert_error(&mut network, 1, 0..7, 0);
 }
 
@@ -165,26 +317,28 @@ fn announcement_that_was_queued_during_a_pause_does_not_step_the_clock() {
 }
 
 #[test]
-fn gateway_slews_only_toward_a_plausible_wall_clock_and_sites_rarely_save() {
-    for (offset_ms, expected_ms) in [(10_000, 12), (DAY_MS, 0)] {
+fn gateway_slews_only_toward_plausible_clocks_that_agree_and_sites_rarely_save() {
+    for (first_index, offset_ms, expected_ms) in [(0, 1_500, 12), (0, DAY_MS, 0), (3, 10_000, 0)] {
         let mut network = Network::start(build_ring_manifest(3, 1));
-        set_wall_offsets(&mut network, 3..4, offset_ms);
+        set_wall_offsets(&mut network, first_index..4, offset_ms);
         network.run_for(60.0);
         assert_eq!(get_error_ms(&network, 3), Some(expected_ms));
-        assert_eq!(network.machines[0].save_count, 1);
+        assert!(network.machines[0].save_count <= 2);
     }
 }
 
 #[test]
 fn one_wrong_clock_of_two_that_start_early_does_not_set_the_time() {
     for wrong_index in [0, 6] {
-        for offset_ms in [DAY_MS, -DAY_MS, -WALL_ORIGIN_MS] {
+        for offset_ms in [DAY_MS, -DAY_MS] {
             let mut network = start_ring(6, 1);
             network.machines.fill(Default::default());
             network.machines[wrong_index].wall_offset_ms = offset_ms;
             network.partition(&[0, 6]);
             reboot_hosts(&mut network, 0..7);
-            network.run_for(8.0);
+            network.run_for(40.0);
+            assert_no_time(&network, 0..7);
+            network.machines[6].wall_offset_ms = 0;
             network.blocked.clear();
             assert_error(&mut network, 8, 0..7, 0);
         }
@@ -192,61 +346,16 @@ fn one_wrong_clock_of_two_that_start_early_does_not_set_the_time() {
 }
 
 #[test]
-fn nodes_that_start_late_outvote_the_wrong_clock_of_a_gateway_that_has_started_with_one_site() {
-    for (gateway_count, offset_ms) in [
-        (1, DAY_MS),
-        (1, -30_000),
-        (3, DAY_MS),
-        (3, 2_000),
-        (3, -30_000),
-    ] {
-        let (mut network, node_count) =
-            (start_ring(8, gateway_count), 8 + usize::from(gateway_count));
-        network.run_for(1.0);
-        (network.hosts.iter_mut()).for_each(|host| host.is_paused = true);
-        network.run_for(60.0);
-        network.machines[8].wall_offset_ms = offset_ms;
-        // The second reboot follows a save of the provisional time.
-        for _ in 0..2 {
-            reboot_hosts(&mut network, [0, 8]);
-            network.run_for(40.0);
-        }
-        assert_error(&mut network, 1, 0..1, offset_ms);
-        reboot_hosts(&mut network, (1..8).chain(9..node_count));
-        network.run_for(9.0);
-        assert_error(&mut network, 1, 0..node_count, 0);
-        assert!((network.hosts.iter()).all(|host| host.node.has_established_time()));
-    }
+fn new_fleet_has_an_anchor_although_most_of_its_sites_have_yet_to_start() {
+    let mut network = start_ring(6, 1);
+    network.machines.fill(Default::default());
+    network.partition(&[0, 6]);
+    reboot_hosts(&mut network, 0..7);
+    assert_error(&mut network, 8, 0..1, 0);
 }
 
 #[test]
-fn sites_outvote_two_fast_gateways_whichever_of_their_links_come_up_first() {
-    let gateway_links = Vec::from_iter((1..6).flat_map(|site| [(site, 6), (site, 7)]));
-    let site_links = Vec::from_iter((0..6).map(|site| (site, (site + 1) % 6)));
-    for late_links in [gateway_links, site_links] {
-        let mut manifest = build_ring_manifest(6, 2);
-        let gateway_ids = [0, 1].map(NodeId::from_gateway_index);
-        (manifest.links).retain(|(_, id)| !id.is_gateway());
-        (manifest.links).extend((0..4).flat_map(|site| gateway_ids.map(|id| (NodeId(site), id))));
-        manifest.links.push(gateway_ids.into());
-        let mut network = Network::start(manifest);
-        (network.hosts.iter_mut()).for_each(|host| host.is_paused = true);
-        network.run_for(60.0);
-        set_wall_offsets(&mut network, 6..8, DAY_MS);
-        reboot_hosts(&mut network, [0, 6, 7]);
-        network.run_for(10.0);
-        assert_error(&mut network, 1, 6..8, DAY_MS);
-        (network.blocked).extend(late_links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]));
-        reboot_hosts(&mut network, 1..6);
-        network.run_for(2.5);
-        network.blocked.clear();
-        network.run_for(15.0);
-        assert_error(&mut network, 1, 0..8, 0);
-    }
-}
-
-#[test]
-fn running_sites_keep_outvoting_wall_clocks_while_the_gateways_time_is_provisional() {
+fn running_sites_keep_their_time_beside_a_rebooted_gateway_and_site_with_wrong_clocks() {
     let mut network = start_ring(12, 1);
     network.partition(&[11, 0, 1, 2, 3, 12]);
     network.run_for(1.0);
@@ -255,128 +364,38 @@ fn running_sites_keep_outvoting_wall_clocks_while_the_gateways_time_is_provision
     network.blocked.extend([(2, 12), (12, 2), (0, 12), (12, 0)]);
     reboot_hosts(&mut network, [1, 12]);
     network.run_for(40.0);
-    assert_error(&mut network, 1, 0..4, 0);
+    assert_error(&mut network, 1, 2..4, 0);
+    assert_no_time(&network, 1..2);
 }
 
 #[test]
-fn site_books_no_energy_by_a_provisional_time_that_its_own_clocks_contradict() {
-    for (offset_ms, rebooted_indexes) in [(DAY_MS, &[6][..]), (DAY_MS, &[0, 6]), (-5_000, &[6])] {
-        let mut network = start_ring(6, 1);
-        network.partition(&[0, 6]);
-        network.run_for(10.0);
-        network.machines[6].wall_offset_ms = offset_ms;
-        reboot_hosts(&mut network, rebooted_indexes.iter().copied());
-        let mut last_report_step = 0;
-        for step in 0..600 {
-            network.hosts[0].observer.round = None;
-            network.run_for(0.1);
-            if let Some(time) = network.hosts[0]
-                .observer
-                .round
-                .and_then(|round| round.fleet_time)
-            {
-                let error_ms = time.0 as i64 - WALL_ORIGIN_MS - network.now.0 as i64 / 1000;
-                assert!(
-                    error_ms.abs() < 200,
-                    "the error is {error_ms} ms with {offset_ms} ms"
-                );
-                last_report_step = step;
-            }
-        }
-        assert!(last_report_step > 580);
-        assert_error(&mut network, 1, 0..1, offset_ms);
-    }
-}
-
-#[test]
-fn every_gateway_learns_what_most_site_clocks_show_whatever_its_provisional_time() {
-    for (site_offsets_ms, expected_error_ms) in [
-        ([0, 0], Some(0)),
-        ([0, DAY_MS], Some(0)),
-        ([-DAY_MS, 0], Some(0)),
-        ([-DAY_MS, -DAY_MS], None),
+fn site_books_by_no_wall_clock_of_a_small_component() {
+    for offsets_ms in [
+        [0, DAY_MS],
+        [-DAY_MS, DAY_MS],
+        [0, -5_000],
+        [DAY_MS, DAY_MS],
     ] {
-        // The last gateway reaches only the first one.
-        let mut manifest = build_ring_manifest(8, 3);
-        let [first_id, last_id] = [0, 2].map(NodeId::from_gateway_index);
-        (manifest.links).extend([(NodeId(1), first_id), (first_id, last_id)]);
-        let mut network = Network::start(manifest);
-        network.partition(&[0, 1, 8, 9, 10]);
-        set_wall_offsets(&mut network, 8..11, DAY_MS);
-        for (machine, offset_ms) in network.machines.iter_mut().zip(site_offsets_ms) {
-            machine.wall_offset_ms = offset_ms;
-        }
-        reboot_hosts(&mut network, [0, 1, 8, 9, 10]);
-        network.run_for(45.0);
-        for index in [8, 10] {
-            let round = network.hosts[index].observer.round.unwrap();
-            let lead_ms = (round.site_clock_time)
-                .map(|time| round.fleet_time.unwrap().0 as i64 - time.0 as i64);
-            let error_ms = lead_ms.map(|lead_ms| get_error_ms(&network, index).unwrap() - lead_ms);
-            assert!(round.is_time_provisional);
-            assert_eq!(error_ms.map(|error_ms| error_ms / 100), expected_error_ms);
-        }
-    }
-}
-
-/// Neither of the site's clocks can contradict the gateway's.
-#[test]
-fn site_with_a_reset_clock_books_no_energy_by_a_fast_provisional_time() {
-    let mut network = start_ring(6, 1);
-    network.partition(&[0, 6]);
-    network.run_for(10.0);
-    network.machines[0].wall_offset_ms = -DAY_MS;
-    network.machines[6].wall_offset_ms = DAY_MS;
-    reboot_hosts(&mut network, [0, 6]);
-    for _ in 0..600 {
-        network.run_for(0.1);
-        if let Some(time) = (network.hosts[0].observer.round).and_then(|round| round.fleet_time) {
-            let error_ms = time.0 as i64 - WALL_ORIGIN_MS - network.now.0 as i64 / 1000;
-            assert!(error_ms < 200, "the booking time is ahead by {error_ms} ms");
+        for rebooted_indexes in [&[6][..], &[0, 6]] {
+            let mut network = start_ring(6, 1);
+            network.partition(&[0, 6]);
+            network.run_for(10.0);
+            for (index, offset_ms) in [0, 6].into_iter().zip(offsets_ms) {
+                network.machines[index].wall_offset_ms = offset_ms;
+            }
+            reboot_hosts(&mut network, rebooted_indexes.iter().copied());
+            network.run_for(30.0);
+            let expected_error_ms = (rebooted_indexes.len() == 1).then_some(0);
+            assert_eq!(
+                get_error_ms(&network, 0).map(|error_ms| error_ms / 50),
+                expected_error_ms
+            );
+            let round = network.hosts[0].observer.round.unwrap();
+            assert!(
+                round.is_in_service && round.fleet_time.is_some() == expected_error_ms.is_some()
+            );
         }
     }
-    let round = network.hosts[0].observer.round.unwrap();
-    assert!(round.unverified_time.is_some() && round.is_in_service);
-}
-
-#[test]
-fn site_with_a_correct_clock_books_no_energy_by_a_slow_provisional_time() {
-    let mut network = start_ring(6, 1);
-    network.partition(&[0, 6]);
-    network.run_for(10.0);
-    network.machines[6].wall_offset_ms = -40_000;
-    reboot_hosts(&mut network, [0, 6]);
-    for _ in 0..600 {
-        network.run_for(0.1);
-        if let Some(time) = (network.hosts[0].observer.round).and_then(|round| round.fleet_time) {
-            let lag_ms = WALL_ORIGIN_MS + network.now.0 as i64 / 1000 - time.0 as i64;
-            assert!(lag_ms < 2_000, "the booking time is behind by {lag_ms} ms");
-        }
-    }
-    let round = network.hosts[0].observer.round.unwrap();
-    assert!(round.unverified_time.is_some() && round.is_in_service);
-}
-
-#[test]
-fn new_site_with_a_fast_clock_books_by_a_provisional_time() {
-    let mut network = start_ring(6, 1);
-    network.machines.fill(Default::default());
-    network.machines[0].wall_offset_ms = 3_000;
-    network.partition(&[0, 6]);
-    reboot_hosts(&mut network, 0..7);
-    assert_error(&mut network, 40, 0..1, 0);
-    let round = network.hosts[0].observer.round.unwrap();
-    assert!(round.is_time_provisional && round.fleet_time.is_some());
-}
-
-#[test]
-fn site_clock_does_not_overrule_the_gateway_however_long_the_two_are_alone() {
-    let mut network = start_ring(6, 1);
-    network.machines.fill(Default::default());
-    network.machines[0].wall_offset_ms = -DAY_MS;
-    network.partition(&[0, 6]);
-    reboot_hosts(&mut network, 0..7);
-    assert_error(&mut network, 40, 0..1, 0);
 }
 
 #[test]
@@ -401,9 +420,12 @@ fn small_component_that_reboots_with_wrong_clocks_takes_the_time_of_the_fleet() 
 #[test]
 fn site_whose_time_is_ahead_does_not_stall_the_epochs_and_rejoins() {
     let mut network = start_ring(6, 1);
+    for _ in 0..4 {
+        reboot_hosts(&mut network, 0..7);
+        network.run_for(6.0);
+    }
     network.partition(&[4]);
     network.machines.fill(Default::default());
-    set_wall_offsets(&mut network, 0..7, -DAY_MS);
     reboot_hosts(&mut network, [0, 1, 2, 3, 5, 6]);
     network.run_for(8.0);
     network.blocked.clear();
@@ -412,7 +434,7 @@ fn site_whose_time_is_ahead_does_not_stall_the_epochs_and_rejoins() {
         assert!(network.get_site_count(6) >= Some(3));
     }
     assert_eq!(network.get_site_count(6), Some(6));
-    assert_error(&mut network, 1, 0..7, -DAY_MS);
+    assert!(get_mesh_origin_ms(&network, 4).abs_diff(get_mesh_origin_ms(&network, 6)) < 50);
 }
 
 #[test]
@@ -420,12 +442,12 @@ fn gateway_of_a_small_component_does_not_slew() {
     let mut network = start_ring(6, 1);
     network.partition(&[0, 1, 6]);
     network.run_for(5.0);
-    set_wall_offsets(&mut network, 6..7, 10_000);
+    set_wall_offsets(&mut network, 0..7, 10_000);
     network.run_for(60.0);
     assert_eq!(get_error_ms(&network, 6), Some(0));
 }
 
-/// A known issue: the rebooted sites are a majority, so their time becomes established.
+/// A known issue: the rebooted sites are a majority, and the one that carries the anchor is no gateway's neighbor.
 #[test]
 #[should_panic(expected = "has an error of Some(")]
 fn most_machines_that_reboot_with_equally_wrong_clocks_do_not_move_a_running_site() {

@@ -70,6 +70,7 @@ pub struct Host {
 #[derive(Clone, Default)]
 pub struct Machine {
     pub wall_offset_ms: i64,
+    pub is_synchronized: bool,
     pub boot_id: u64,
     pub saved_clock: Option<SavedClock>,
     pub save_count: usize,
@@ -216,11 +217,12 @@ impl Network {
             fleet_id, gateways, ..
         } = self.manifest.parameters;
         let operator_key = OPERATOR.derive_public_keys().signing;
+        let times = (self.hosts.iter()).filter_map(|host| host.node.get_mesh_time(self.now));
         Setpoint {
             fleet_id,
             sequence,
             power: Power(power_w),
-            issued_at: FleetTime(WALL_ORIGIN_MS as u64 + self.now.0 / 1000),
+            issued_at_ms: times.max().expect("a host has the mesh time").0,
             lifetime_ms,
             gateways,
             operator_key,
@@ -302,6 +304,7 @@ impl Network {
             ),
             boot_id: machine.boot_id,
             uptime_ms: now.0 / 1000,
+            is_synchronized: machine.is_synchronized,
         };
         if let Some(saved) = host.node.handle_clock_reading(now, clocks) {
             (machine.saved_clock, machine.save_count) = (Some(saved), machine.save_count + 1);

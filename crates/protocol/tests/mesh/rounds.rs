@@ -201,14 +201,14 @@ fn dispatch_continues_while_a_site_crashes_in_every_epoch() {
 fn services_learn_whether_the_fleet_time_is_provisional() {
     let mut network = Network::start(build_ring_manifest(6, 1));
     let get_flag = |network: &Network| Some(network.hosts[6].observer.round?.is_time_provisional);
-    network.partition(&[0, 6]);
+    network.machines[6].wall_offset_ms = 60_000;
     for index in 0..7 {
-        network.machines[index] = Default::default();
+        network.machines[index].boot_id += 1;
         network.hosts[index] = network.start_host(index);
     }
     network.run_for(40.0);
     assert_eq!(get_flag(&network), Some(true));
-    network.blocked.clear();
+    network.machines[6].wall_offset_ms = 0;
     network.run_for(10.0);
     assert_eq!(get_flag(&network), Some(false));
 }

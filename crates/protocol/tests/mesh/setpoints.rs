@@ -3,7 +3,7 @@
 use crate::network::{Network, OPERATOR, SITE_RATING, build_ring_manifest};
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::Frame;
-use nexbridge_protocol::{Direction, SetpointError};
+use nexbridge_protocol::{CommandState, Direction, SetpointError};
 use nexbridge_types::{GatewaySet, Power, SecretKey, ServiceOutput, Setpoint, Signed, StopState};
 use std::sync::{Arc, Mutex};
 
@@ -32,7 +32,8 @@ fn gateway_counts_only_the_gateways_that_have_acknowledged_a_setpoint() {
     for (sequence, expected_mask) in [(1, 0b111), (2, 0b001)] {
         network.submit_setpoint(6, network.build_setpoint(sequence, 100_000, 10_000));
         network.run_for(0.05);
-        let holders = network.hosts[6].node.list_setpoint_holders(sequence);
+        let node = &network.hosts[6].node;
+        let holders = node.list_setpoint_holders(node.get_setpoint(network.now).unwrap().times);
         assert_eq!(holders, GatewaySet(expected_mask));
         network.partition(&[6]);
     }
@@ -50,14 +51,19 @@ fn invalid_setpoints_are_rejected_and_counted() {
     let cases = [
         (
             Setpoint {
-                sequence: 5,
+                sequence: 4,
                 ..valid
             },
             &OPERATOR,
-            SetpointError::Stale {
-                sequence: 5,
-                newest_sequence: 5,
+            SetpointError::Stale,
+        ),
+        (
+            Setpoint {
+                sequence: u64::MAX,
+                ..valid
             },
+            &OPERATOR,
+            SetpointError::InvalidTimes,
         ),
         (
             Setpoint {
@@ -95,7 +101,7 @@ fn invalid_setpoints_are_rejected_and_counted() {
     }
     network.run_for(1.0);
     network.assert_power(0..2, 100_000);
-    assert_eq!(network.hosts[2].node.get_counters().rejected_setpoints, 5);
+    assert_eq!(network.hosts[2].node.get_counters().rejected_setpoints, 6);
 }
 
 #[test]
@@ -278,14 +284,15 @@ fn superseded_setpoint_does_not_return_when_a_cut_off_gateway_restarts() {
     network.run_for(1.0);
     network.partition(&[6]);
     network.run_for(4.0);
-    let newer = network.build_setpoint(2, -60_000, 30_000);
     network.hosts[6] = network.start_host(6);
-    (network.hosts[6].node).restore_setpoint(Signed::new(newer, &OPERATOR));
+    (network.hosts[6].node).restore_command_state(CommandState { confirmed_rank: 2 });
     network.blocked.clear();
     for _ in 0..200 {
         network.run_for(0.05);
         assert!(network.hosts.iter().all(|host| host.power <= Power(1_000)));
     }
+    network.submit_setpoint(6, network.build_setpoint(2, -60_000, 30_000));
+    network.run_for(1.0);
     network.assert_power(0..6, -60_000);
 }
 
@@ -333,7 +340,7 @@ fn removal_of_the_last_setpoints_key_idles_running_and_restarted_sites_alike() {
 #[test]
 fn acknowledgement_of_a_revoked_setpoint_blocks_no_later_one() {
     let mut network = start_with_two_operator_keys();
-    submit_and_revoke(&mut network, 6);
+    submit_and_revoke(&mut network, 3);
     network.run_for(0.03);
     apply_manifest(&mut network, 0..7);
     network.run_for(1.0);
@@ -369,9 +376,31 @@ fn removal_of_a_key_revives_no_setpoint_that_it_has_superseded() {
         network.run_for(0.1);
         network.assert_power(0..6, 0);
     }
-    network.submit_setpoint(6, network.build_setpoint(2, 60_000, 30_000));
+    network.submit_setpoint(6, network.build_setpoint(1_001, 60_000, 30_000));
     network.run_for(1.0);
     network.assert_power(0..6, 60_000);
+}
+
+#[test]
+fn hold_does_not_resume_through_a_gateway_that_has_missed_the_setpoint_of_a_removed_key() {
+    let mut manifest = build_ring_manifest(6, 3);
+    (manifest.parameters.operator_keys).push(REVOKED.derive_public_keys().signing);
+    let mut network = Network::start(manifest);
+    network.submit_setpoint(8, network.build_setpoint(1, 600_000, 30_000));
+    network.run_for(1.0);
+    network.partition(&[8]);
+    network.run_for(4.0);
+    submit_and_revoke(&mut network, 6);
+    network.run_for(2.0);
+    apply_manifest(&mut network, 0..9);
+    network.run_for(60.0);
+    network.submit_setpoint(8, network.build_setpoint(1, 600_000, 30_000));
+    network.blocked.clear();
+    for _ in 0..100 {
+        network.run_for(0.1);
+        network.assert_power(0..6, 0);
+    }
+    assert_eq!(network.hosts[8].node.get_highest_rank(), 1_000);
 }
 
 #[test]

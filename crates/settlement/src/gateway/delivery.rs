@@ -1,16 +1,13 @@
 //! The fleet time, and this gateway's estimate of what the fleet has delivered in each interval.
 
-use super::book::Book;
 use crate::{Interval, Schedule};
-use nexbridge_types::{FleetTime, GatewaySet, Instant, Manifest, Power, RoundReport};
+use nexbridge_types::{FleetTime, Instant, Power, RoundReport};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A sample stands for at most the usual age of a result plus this much time on each side. Unobserved
 /// delivery counts as zero.
 const SAMPLE_MARGIN_MS: u64 = 2_000;
-/// The vote corrects a provisional time within this long, if enough clocks contradict it.
-const CORRECTION_TIMEOUT: Duration = Duration::from_secs(8);
 /// Bounds the memory while the log issues no headers.
 const MAX_INTERVAL_COUNT: usize = 20_000;
 const WATT_MILLISECONDS_PER_MWH: i128 = 3_600;
@@ -37,13 +34,7 @@ pub(super) struct Delivery {
     integrals: BTreeMap<Interval, Integral>,
     pub reachable_site_count: u32,
     /// See [`RoundReport::is_time_provisional`].
-    is_time_provisional: bool,
-    /// How far [`RoundReport::site_clock_time`] is behind the fleet time.
-    site_clock_lag_ms: Option<u64>,
-    /// Since when it has been ahead instead.
-    slow_since: Option<Instant>,
-    /// The gateways that share the fleet time.
-    gateways: GatewaySet,
+    pub is_time_provisional: bool,
 }
 
 impl Delivery {
@@ -59,9 +50,6 @@ impl Delivery {
             integrals: BTreeMap::new(),
             reachable_site_count: 0,
             is_time_provisional: false,
-            site_clock_lag_ms: None,
-            slow_since: None,
-            gateways: GatewaySet::default(),
         }
     }
 
@@ -70,39 +58,12 @@ impl Delivery {
             .map(|(instant, time)| FleetTime(time.0 + (now - instant).as_millis() as u64))
     }
 
-    /// Returns how far the time by which intervals end is behind the fleet time, or `None` while none may end.
-    /// A header is final, so a provisional time counts only as far as the sites' clocks confirm it.
-    fn find_confirmation_lag_ms(&self, book: &Book, manifest: &Manifest) -> Option<u64> {
-        if !self.is_time_provisional {
-            return Some(0);
-        }
-        // A site without a clock would take such a header as a confirmation of the slow time.
-        let (reported_at, _) = self.clock?;
-        if (self.slow_since).is_some_and(|since| reported_at - since < CORRECTION_TIMEOUT) {
-            return None;
-        }
-        // If most sites have never run, a wait for their clocks may never end.
-        (self.site_clock_lag_ms)
-            .or((!book.has_had_most_sites(manifest)).then_some(0))
-            .filter(|_| self.gateways.is_majority_of(manifest.parameters.gateways))
-    }
-
-    /// Returns the first interval that is not known to have ended.
-    pub fn find_running_interval(
-        &self,
-        now: Instant,
-        book: &Book,
-        manifest: &Manifest,
-    ) -> Option<Interval> {
-        let lag_ms = self.find_confirmation_lag_ms(book, manifest)?;
-        let time = FleetTime(self.get_fleet_time(now)?.0.saturating_sub(lag_ms));
+    /// Returns the first interval that is not known to have ended. A header is final, so none ends without an anchor.
+    pub fn find_running_interval(&self, now: Instant) -> Option<Interval> {
+        let time = self
+            .get_fleet_time(now)
+            .filter(|_| !self.is_time_provisional)?;
         Some(self.schedule.get_interval(time))
-    }
-
-    /// Whether the sites' clocks delay the headers by more than their usual error.
-    pub fn is_time_unconfirmed(&self, book: &Book, manifest: &Manifest) -> bool {
-        (self.find_confirmation_lag_ms(book, manifest))
-            .is_none_or(|lag_ms| lag_ms > SAMPLE_MARGIN_MS)
     }
 
     /// Returns when the fleet time reaches `time`.
@@ -116,17 +77,16 @@ impl Delivery {
             return;
         };
         let extrapolated_time = self.get_fleet_time(now).unwrap_or(time);
-        if self.is_time_provisional && extrapolated_time.0.abs_diff(time.0) > SAMPLE_MARGIN_MS {
-            // The earlier samples have wrong times.
+        if extrapolated_time.0.abs_diff(time.0) > SAMPLE_MARGIN_MS {
+            // The samples under an estimate have wrong times. Those under an earlier anchor have the sites' times.
+            let integrals = std::mem::take(&mut self.integrals);
+            let was_anchored = !self.is_time_provisional;
             *self = Self::new(self.schedule);
+            if was_anchored {
+                self.integrals = integrals;
+            }
         }
         self.is_time_provisional = report.is_time_provisional;
-        self.site_clock_lag_ms =
-            (report.site_clock_time).map(|other| time.0.saturating_sub(other.0));
-        let is_slow =
-            (report.site_clock_time).is_some_and(|other| other.0 > time.0 + SAMPLE_MARGIN_MS);
-        self.slow_since = is_slow.then_some(self.slow_since.unwrap_or(now));
-        self.gateways = report.gateways;
         let previous_clock = self.clock.replace((now, time));
         if self.commanded_power != report.commanded_power {
             self.commanded_power = report.commanded_power;

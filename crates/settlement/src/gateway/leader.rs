@@ -181,7 +181,7 @@ impl Leader {
                 return Ok(Some(Command::Publication(list)));
             }
         }
-        let current_interval = delivery.find_running_interval(now, view.book, view.manifest);
+        let current_interval = delivery.find_running_interval(now);
         if progress.is_restoring {
             if !has_site_majority || !view.awaited_sites.is_empty() {
                 self.restoration_deadline = now + RESTORATION_TIMEOUT;

@@ -186,13 +186,11 @@ impl SiteSettlement {
     }
 
     fn handle_round(&mut self, now: Instant, report: &RoundReport) {
-        let header_interval = self.uplink.get_newest_interval();
-        let confirmed_time = report.unverified_time.filter(|time| {
-            let interval = self.schedule.get_interval(*time);
-            (self.undated_readings).confirm_unverified_interval(interval, header_interval)
-        });
-        let time = report.fleet_time.or(confirmed_time);
-        self.clock = time.map(|time| Clock(now, time)).or(self.clock);
+        self.undated_readings.has_provisional_time |= report.is_time_provisional;
+        self.clock = report
+            .fleet_time
+            .map(|time| Clock(now, time))
+            .or(self.clock);
     }
 
     fn advance(&mut self, now: Instant) {
@@ -226,7 +224,7 @@ impl SiteSettlement {
         self.are_replicas_due |= self.replicas.take_expired_deadline(now);
         (self.outputs).extend(std::iter::from_fn(|| self.replicas.poll_output()));
         // Energy that moved earlier would be in no receipt if the disk were lost.
-        let has_time = self.clock.is_some() || self.undated_readings.has_unverified_time();
+        let has_time = self.clock.is_some() || self.undated_readings.has_provisional_time;
         let is_power_held = !has_time || !self.is_enrolled;
         if self.is_power_held.replace(is_power_held) != Some(is_power_held) {
             self.outputs

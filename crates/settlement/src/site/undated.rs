@@ -3,12 +3,12 @@
 //! They are stored with the wall clock's time. The next process needs only their age, to order them
 //! among the dated readings, so a constant error of that clock has no effect.
 //!
-//! A site with an unverified time moves power, but books nothing, because a booking to a future interval
+//! A site with a provisional time moves power, but books nothing, because a booking to a future interval
 //! is final. It keeps a series of readings, and divides their energy once it has the time.
 
 use super::recorder::build_empty_reading;
 use super::timer::STORE_PERIOD_MS;
-use crate::{Interval, Reading, Sample, Schedule};
+use crate::{Reading, Sample, Schedule};
 use nexbridge_meter::{ChargeMask, build_sample, has_decreased};
 use nexbridge_types::{BatteryReading, FleetTime, Instant};
 use std::time::Duration;
@@ -25,13 +25,13 @@ pub(super) struct UndatedReadings {
     store_deadline: Option<Instant>,
     /// The highest registers that this process has read.
     highest_reading: Option<(Instant, BatteryReading)>,
-    /// Empty unless the site has had an unverified time.
+    /// Empty unless the site has had a provisional time.
     series: Vec<(Instant, BatteryReading)>,
     /// The number of readings that `series` was offered, and how many of them it stands for with one.
     offered_count: usize,
     series_stride: usize,
-    /// The earliest interval of an unverified time, and that of the newest header at the last one.
-    unverified_intervals: Option<(Interval, Option<Interval>)>,
+    /// Whether a gateway has announced a time without an anchor.
+    pub has_provisional_time: bool,
     /// What an earlier process has stored.
     pub earlier_sample: Option<Sample>,
 }
@@ -47,33 +47,13 @@ impl UndatedReadings {
             series: Vec::new(),
             offered_count: 0,
             series_stride: 1,
-            unverified_intervals: None,
+            has_provisional_time: false,
             earlier_sample: None,
         }
     }
 
-    pub fn has_unverified_time(&self) -> bool {
-        self.unverified_intervals.is_some()
-    }
-
-    /// Takes the `interval` of each unverified time. Returns whether the log has just ended the one before it,
-    /// by the same time. An older header bounds that time in neither direction.
-    pub fn confirm_unverified_interval(
-        &mut self,
-        interval: Interval,
-        header_interval: Option<Interval>,
-    ) -> bool {
-        let (first_interval, known_interval) =
-            (self.unverified_intervals).get_or_insert((interval, header_interval));
-        // The time may have stepped back.
-        *first_interval = interval.min(*first_interval);
-        std::mem::replace(known_interval, header_interval) < header_interval
-            && header_interval >= Some(*first_interval)
-            && header_interval == interval.checked_sub(1)
-    }
-
     pub fn handle_reading(&mut self, now: Instant, reading: &BatteryReading) {
-        if self.has_unverified_time() {
+        if self.has_provisional_time {
             self.extend_series(now, reading);
         }
         if (self.highest_reading).is_none_or(|(_, highest)| !has_decreased(&highest, reading)) {
@@ -128,7 +108,7 @@ impl UndatedReadings {
         let (read_at, reading) = self.highest_reading?;
         let uptime_ms = read_at.0.saturating_sub(started_at.0) / 1_000;
         // A wall clock that was reset measures nothing across the next reboot, so the sample gets a lower bound of the fleet time.
-        let start_time = (last_dated_time.filter(|_| self.has_unverified_time()))
+        let start_time = (last_dated_time.filter(|_| self.has_provisional_time))
             .map_or(self.start_wall_time, |time| time.max(self.start_wall_time));
         let sample = build_sample(
             FleetTime(start_time.0 + uptime_ms),

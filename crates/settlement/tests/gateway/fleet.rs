@@ -49,10 +49,6 @@ pub struct Fleet {
     pub datagram_loss_rate: f64,
     /// If set, the gateways have a provisional time that is this far ahead.
     pub provisional_lead_s: Option<u64>,
-    /// Whether the sites' clocks show the true time. Otherwise they were reset.
-    pub has_site_clocks: bool,
-    /// If so, how far they are ahead of it.
-    pub site_clock_lead_s: u64,
     /// Each with its sender and receiver.
     messages: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// The bytes that each site has sent to gateways.
@@ -137,8 +133,6 @@ impl Fleet {
             datagram_loss_rate: 0.0,
             loses_bodies: false,
             provisional_lead_s: None,
-            has_site_clocks: false,
-            site_clock_lead_s: 0,
             messages: Vec::new(),
             gateway_bytes: BTreeMap::new(),
             saved: BTreeMap::new(),
@@ -369,9 +363,6 @@ impl Fleet {
                         now.0 / 1000 + self.provisional_lead_s.unwrap_or(0) * 1000,
                     )),
                     is_time_provisional: self.provisional_lead_s.is_some(),
-                    site_clock_time: self
-                        .has_site_clocks
-                        .then_some(FleetTime(now.0 / 1000 + self.site_clock_lead_s * 1000)),
                     gateways: self.manifest.parameters.gateways,
                     metered_power: Power(-2_160_000),
                     site_count: SITE_COUNT,

@@ -288,37 +288,8 @@ fn rebooted_gateways_end_no_interval_under_a_provisional_time() {
 }
 
 #[test]
-fn intervals_end_by_the_clocks_of_the_sites_under_a_provisional_time() {
-    for (lead_s, running_site_count) in [(0, SITE_COUNT), (600, SITE_COUNT), (600, 6)] {
-        let mut fleet = Fleet::new(35);
-        (running_site_count..SITE_COUNT).for_each(|id| fleet.set_isolated(NodeId(id), true));
-        (fleet.provisional_lead_s, fleet.has_site_clocks) = (Some(lead_s), true);
-        fleet.run_for(2 * INTERVAL_S + 18);
-        let status = fleet.get_status(0);
-        let expected_interval = (fleet.now.0 / 1_000_000 / INTERVAL_S) as u32;
-        assert_eq!(status.next_interval, Some(expected_interval));
-        assert_eq!(status.awaits_time, lead_s > 0);
-        fleet.assert_settled();
-    }
-}
-
-#[test]
-fn headers_wait_briefly_for_the_correction_of_a_time_that_the_sites_show_to_be_slow() {
-    let mut fleet = start_fleet(36);
-    let next_interval = fleet.get_status(0).next_interval;
-    fleet.provisional_lead_s = Some(0);
-    fleet.run_for(INTERVAL_S);
-    (fleet.has_site_clocks, fleet.site_clock_lead_s) = (true, 40);
-    fleet.run_for(6);
-    assert_eq!(fleet.get_status(0).next_interval, next_interval);
-    fleet.run_for(5);
-    assert!(fleet.get_status(0).next_interval > next_interval);
-}
-
-#[test]
-fn fleet_that_has_never_had_most_of_its_sites_saves_under_a_provisional_time() {
+fn fleet_that_has_never_had_most_of_its_sites_saves() {
     let mut fleet = Fleet::new(34);
-    fleet.provisional_lead_s = Some(0);
     (6..SITE_COUNT).for_each(|id| fleet.set_isolated(NodeId(id), true));
     fleet.run_for(2 * INTERVAL_S + 18);
     fleet.assert_settled();

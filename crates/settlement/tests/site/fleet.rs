@@ -45,8 +45,8 @@ pub struct Site {
     pub is_stalled: bool,
     pub request_cycle: Duration,
     pub has_fleet_time: bool,
-    /// If set, the wall clock is reset at each start, and the site has only an unverified time that is this far ahead.
-    pub unverified_lead_s: Option<i64>,
+    /// If set, the wall clock is reset at each start, and the site has only a provisional time.
+    pub is_time_provisional: bool,
 }
 
 impl Site {
@@ -112,7 +112,7 @@ impl Fleet {
             is_stalled: false,
             request_cycle: Duration::ZERO,
             has_fleet_time: true,
-            unverified_lead_s: None,
+            is_time_provisional: false,
         }));
         let nameplate = Nameplate {
             capacity: Energy(1_000_000),
@@ -208,9 +208,10 @@ impl Fleet {
     pub fn start_site(&mut self, index: usize) {
         let (id, site) = (NodeId(index as u32), &mut self.sites[index]);
         let manifest = self.manifest.build_node_manifest(id).unwrap();
-        let wall_time = match site.unverified_lead_s {
-            Some(_) => FleetTime(0),
-            None => FleetTime(self.now.0 / 1_000 + WALL_CLOCK_ERROR_MS),
+        let wall_time = if site.is_time_provisional {
+            FleetTime(0)
+        } else {
+            FleetTime(self.now.0 / 1_000 + WALL_CLOCK_ERROR_MS)
         };
         let mut machine =
             SiteSettlement::new(&site.secret, &manifest, self.rng.random(), wall_time);
@@ -337,13 +338,12 @@ impl Fleet {
 
     fn report_second(&mut self, id: NodeId) {
         let has_fleet_time = (self.sites.get(id.0 as usize)).is_none_or(|site| site.has_fleet_time);
-        let lead_s = (self.sites.get(id.0 as usize)).and_then(|site| site.unverified_lead_s);
+        let is_time_provisional =
+            (self.sites.get(id.0 as usize)).is_some_and(|site| site.is_time_provisional);
         let report = RoundReport {
-            fleet_time: (has_fleet_time && lead_s.is_none())
+            fleet_time: (has_fleet_time && !is_time_provisional)
                 .then_some(FleetTime(self.now.0 / 1_000)),
-            unverified_time: lead_s.map(|lead_s| {
-                FleetTime((self.now.0 / 1_000).saturating_add_signed(lead_s * 1_000))
-            }),
+            is_time_provisional,
             metered_power: Power(1_500_000),
             site_count: SITE_COUNT as u32,
             ..RoundReport::default()

@@ -115,32 +115,26 @@ fn meter_reset_and_crashes_before_a_wiped_site_has_the_time_lose_no_energy() {
     fleet.assert_billed_once(1);
 }
 
-/// Site 1 reboots with a reset clock, and runs until 68 s with an unverified time.
-fn run_with_unverified_time(lead_s: i64) -> Fleet {
+/// Site 1 reboots with a reset clock, and runs until 68 s with a provisional time.
+fn run_with_provisional_time() -> Fleet {
     let mut fleet = Fleet::start();
     fleet.run_until(25.5);
-    fleet.sites[1].unverified_lead_s = Some(lead_s);
+    fleet.sites[1].is_time_provisional = true;
     fleet.start_site(1);
     fleet.run_until(68.0);
     fleet
 }
 
 #[test]
-fn site_divides_the_energy_of_an_unverified_time_by_the_true_intervals() {
-    for (lead_s, expected_interval) in [(0, 5), (86_400, 1)] {
-        let mut fleet = run_with_unverified_time(lead_s);
-        let saved_interval = fleet.sites[1]
-            .machine
-            .as_ref()
-            .unwrap()
-            .get_saved_interval();
-        assert_eq!(saved_interval, Some(expected_interval));
-        fleet.sites[1].unverified_lead_s = None;
-        fleet.run_until(80.0);
-        fleet.settle_all_energy();
-        fleet.assert_billed_once(1);
-        assert_eq!(fleet.sites[1].list_billed_wh()[3..8], [1_000; 5]);
-    }
+fn site_divides_the_energy_of_a_provisional_time_by_the_true_intervals() {
+    let mut fleet = run_with_provisional_time();
+    let machine = fleet.sites[1].machine.as_ref().unwrap();
+    assert_eq!(machine.get_saved_interval(), Some(1));
+    fleet.sites[1].is_time_provisional = false;
+    fleet.run_until(80.0);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    assert_eq!(fleet.sites[1].list_billed_wh()[3..8], [1_000; 5]);
 }
 
 #[test]
@@ -150,10 +144,10 @@ fn site_books_nothing_by_a_time_that_continues_from_before_a_blackout() {
     let pool = fleet.pool.take();
     fleet.sites[1].machine = None;
     fleet.run_until(59.5);
-    fleet.sites[1].unverified_lead_s = Some(-34);
+    fleet.sites[1].is_time_provisional = true;
     fleet.start_site(1);
     fleet.run_until(85.0);
-    fleet.sites[1].unverified_lead_s = None;
+    fleet.sites[1].is_time_provisional = false;
     fleet.resume_gateway(pool);
     fleet.run_until(100.0);
     fleet.settle_all_energy();
@@ -163,25 +157,25 @@ fn site_books_nothing_by_a_time_that_continues_from_before_a_blackout() {
 }
 
 #[test]
-fn new_site_opens_no_interval_by_a_fast_unverified_time() {
+fn new_site_opens_no_interval_by_a_provisional_time() {
     let mut fleet = Fleet::new();
-    fleet.sites[1].unverified_lead_s = Some(3_600);
+    fleet.sites[1].is_time_provisional = true;
     (0..SITE_COUNT).for_each(|index| fleet.start_site(index));
     fleet.run_until(8.0);
-    fleet.sites[1].unverified_lead_s = None;
+    fleet.sites[1].is_time_provisional = false;
     fleet.start_empty_gateway();
     fleet.run_until(50.0);
     assert_eq!(fleet.sites[1].list_billed_wh().last(), Some(&1_000));
 }
 
 #[test]
-fn second_reboot_with_an_unverified_time_keeps_the_energy_as_an_estimate() {
-    let mut fleet = run_with_unverified_time(86_400);
+fn second_reboot_with_a_provisional_time_keeps_the_energy_as_an_estimate() {
+    let mut fleet = run_with_provisional_time();
     fleet.sites[1].rate_wh = 0;
     fleet.run_until(80.0);
     fleet.sites[1].reset_wh = fleet.sites[1].discharged_wh;
     fleet.start_site(1);
-    fleet.sites[1].unverified_lead_s = None;
+    fleet.sites[1].is_time_provisional = false;
     fleet.settle_all_energy();
     fleet.assert_billed_once(1);
     let statements = fleet.sites[1].list_statements();

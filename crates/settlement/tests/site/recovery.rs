@@ -723,13 +723,13 @@ fn retiring_site_is_final_only_after_its_slow_registers_have_refreshed() {
 }
 
 #[test]
-fn site_saves_after_its_fast_unverified_time_has_been_corrected() {
+fn site_saves_after_its_provisional_time_has_got_an_anchor() {
     let mut fleet = Fleet::start();
     fleet.run_until(25.5);
-    fleet.sites[1].unverified_lead_s = Some(3_600);
+    fleet.sites[1].is_time_provisional = true;
     fleet.start_site(1);
     fleet.run_until(45.0);
-    fleet.sites[1].unverified_lead_s = Some(0);
+    fleet.sites[1].is_time_provisional = false;
     fleet.run_until(69.0);
     let machine = fleet.sites[1].machine.as_ref().unwrap();
     assert_eq!(machine.get_saved_interval(), Some(5));

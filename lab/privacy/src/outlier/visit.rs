@@ -269,7 +269,10 @@ fn drain_samples(simulation: &mut Simulation, observer: NodeId) -> Vec<Sample> {
                 && let Some(announcement) = frame.announcement
                 && let Some(time) = announcement.statement.time
             {
-                start_times_s.insert((frame.id.rank, frame.id.sequence), time.0 as f64 / 1e3);
+                start_times_s.insert(
+                    (frame.id.rank, frame.id.sequence),
+                    time.to_fleet_time().0 as f64 / 1e3,
+                );
                 if let Some(lease) = announcement.statement.get_lease()
                     && let Some(&time_s) =
                         start_times_s.get(&(frame.id.rank, lease.result.sequence))

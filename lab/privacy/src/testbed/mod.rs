@@ -195,7 +195,7 @@ impl<A: Adversary> Testbed<A> {
             fleet_id: parameters.fleet_id,
             sequence: self.now.0,
             power,
-            issued_at: self.read_wall_clock(),
+            issued_at_ms: self.read_wall_clock().0,
             lifetime_ms: 30_000,
             gateways: parameters.gateways,
             operator_key: parameters.operator_keys[0],
@@ -259,6 +259,7 @@ impl<A: Adversary> Testbed<A> {
             wall_time,
             boot_id: 0,
             uptime_ms: now.0 / 1_000,
+            is_synchronized: false,
         };
         host.node.handle_clock_reading(now, clocks);
         if now.0.is_multiple_of(1_000_000) && index != SITE_COUNT {

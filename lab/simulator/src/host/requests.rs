@@ -5,13 +5,14 @@ use crate::clock::TimeBase;
 use crate::command_services::CommandServices;
 use crate::process::{Process, Role};
 use anyhow::{Context, Result};
-use nexbridge_api::{Acknowledgement, Refusal};
+use nexbridge_api::{Acknowledgement, AnchorRequest, Refusal};
 use nexbridge_commands::{AcceptedOrder, UnconfirmedOrder};
 use nexbridge_gateway::view::{
-    DELIVERY_TIMEOUT, FleetView, ORDER_CONFIRMATION_TIMEOUT, VerifiedOrder, VerifiedSetpoint,
+    DELIVERY_TIMEOUT, FleetView, ORDER_CONFIRMATION_TIMEOUT, VerifiedAnchor, VerifiedOrder,
+    VerifiedSetpoint,
 };
 use nexbridge_protocol::Node;
-use nexbridge_types::{Instant, Manifest, Power, SecretKey};
+use nexbridge_types::{Instant, Manifest, Power, SecretKey, SetpointTimes};
 use std::sync::Arc;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,7 +23,7 @@ pub enum ProcessState {
 }
 
 enum AcceptedCommand {
-    Setpoint { sequence: u64 },
+    Setpoint(SetpointTimes),
     Order(AcceptedOrder),
 }
 
@@ -79,6 +80,18 @@ impl Host {
         process
     }
 
+    /// A refusal needs no answer, because the alarm that has caused the request stays.
+    pub fn submit_anchor(&mut self, (now, time_base): (Instant, TimeBase), request: AnchorRequest) {
+        let wall_time = self.clock.read(now, time_base).wall_time;
+        let process = self.wake_process(now);
+        if let Role::Gateway(gateway, _) = &mut process.role
+            && let Ok(order) = VerifiedAnchor::new(request, gateway.view.get_parameters())
+        {
+            let (now, node) = (process.clock.read(now), &mut process.event_loop.node);
+            drop((gateway.view).handle_anchor_request(now, node, wall_time, order));
+        }
+    }
+
     /// Returns the gateway's newest revision.
     pub fn submit_manifest_update(&mut self, now: Instant, update: &[u8]) -> Result<u64> {
         (self.is_running().then_some(())).context("the gateway does not answer")?;
@@ -101,9 +114,9 @@ impl Host {
         let (view, node, services) = process.split_gateway();
         let (command, acknowledgement) = if path == "v1/setpoints" {
             let request = VerifiedSetpoint::new(parse_json(body), view.get_parameters())?;
-            let sequence = request.get_setpoint().sequence;
-            let acknowledgement = view.handle_setpoint_request(now, node, wall_time, request)?;
-            (AcceptedCommand::Setpoint { sequence }, acknowledgement)
+            let (times, acknowledgement) =
+                view.handle_setpoint_request(now, node, wall_time, request)?;
+            (AcceptedCommand::Setpoint(times), acknowledgement)
         } else {
             let request = match path {
                 "v1/stop" => VerifiedOrder::from_stop(parse_json(body), view.get_parameters())?,
@@ -138,9 +151,9 @@ impl Host {
         let mut acknowledgement = pending.acknowledgement.clone();
         let context = view.build_submission_context(now);
         match pending.command {
-            AcceptedCommand::Setpoint { sequence } => {
+            AcceptedCommand::Setpoint(times) => {
                 acknowledgement.holds_command &= elapsed < DELIVERY_TIMEOUT
-                    && context.check_delivery(node, sequence, pending.accepted_at)?;
+                    && context.check_delivery(node, times, pending.accepted_at)?;
             }
             AcceptedCommand::Order(order) => {
                 let outcome = context.check_order_delivery(&services.stop, order);

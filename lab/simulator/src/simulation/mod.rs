@@ -304,6 +304,7 @@ impl<'a> Simulation<'a> {
             self.now = stop_time;
             if self.now == sample_time {
                 self.record_samples();
+                self.answer_time_alarms();
                 self.next_sample_s += 1;
             }
             while let Some((_, action)) = self.actions.pop_front_if(|(time, _)| *time <= self.now) {
@@ -311,6 +312,20 @@ impl<'a> Simulation<'a> {
             }
             if self.operator.renew_at <= self.now {
                 self.renew_setpoint();
+            }
+        }
+    }
+
+    fn answer_time_alarms(&mut self) {
+        let (now, time_base) = (self.now, self.world.time_base);
+        for status in self.fetch_statuses() {
+            let (wall_time, parameters) = (
+                time_base.read_wall_clock(now, 0.0),
+                &self.world.manifest.parameters,
+            );
+            if let Some(request) = self.operator.sign_anchor(wall_time, parameters, &status) {
+                let id = status.gateway.parse().expect("a status names its gateway");
+                self.update_host(id, |host, _| host.submit_anchor((now, time_base), request));
             }
         }
     }
@@ -389,6 +404,7 @@ impl<'a> Simulation<'a> {
                     &statuses,
                     power,
                 );
+                (self.world.submission_times).insert(setpoint.value.sequence, now);
                 let replies = (0..self.scenario.settings.gateway_count)
                     .map(NodeId::from_gateway_index)
                     .map(|id| {

@@ -15,7 +15,7 @@ pub(super) fn describe_status(
     };
     let status = status.as_ref().ok();
     if status.is_some_and(|status| status.awaits_time) {
-        description += "; intervals end late or not at all, because the sites' clocks do not confirm the fleet time";
+        description += "; no interval ends until the fleet time has an anchor";
     }
     if let Some(index) = status.and_then(|status| status.damaged_index) {
         description += &format!(

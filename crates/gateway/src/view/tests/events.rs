@@ -34,7 +34,7 @@ fn stale_figures_of_a_pause_have_the_time_at_which_they_began() {
     let mut view = build_view(4_000, Instant(0));
     set_power(&mut view, Instant(0), 1);
     let now = Instant(180_000_000);
-    view.clock = (FleetTime(180_000), now);
+    view.clock = ViewClock::new(now, FleetTime(180_000));
     view.handle_event(
         now,
         &ServiceEvent::Round(view.round.as_ref().unwrap().report),
@@ -54,7 +54,7 @@ fn stale_figures_of_a_pause_have_the_time_at_which_they_began() {
 fn restart_lists_a_stop_only_if_the_history_lacks_it() {
     for (is_recorded, expected) in [(true, &[][..]), (false, &[(1_000, Stopped)])] {
         let mut view = build_view(4_000, Instant(0));
-        view.clock.0 = FleetTime(60_000);
+        view.clock = ViewClock::from_fleet_time(FleetTime(60_000));
         view.restore_stops(Instant(0), build_stops(Some(1_000), 0), is_recorded);
         assert_eq!(list_events(&mut view, 0), expected);
     }
@@ -63,7 +63,7 @@ fn restart_lists_a_stop_only_if_the_history_lacks_it() {
 #[test]
 fn returning_gateway_lists_a_stop_whose_preceding_release_it_has_missed() {
     let mut view = build_view(4_000, Instant(0));
-    view.clock.0 = FleetTime(60_000);
+    view.clock = ViewClock::from_fleet_time(FleetTime(60_000));
     view.restore_stops(Instant(0), build_stops(Some(1_000), 0), true);
     view.set_stops(Instant(0), build_stops(Some(3_000), 0));
     assert_eq!(list_events(&mut view, 0), [(3_000, Stopped)]);
@@ -92,7 +92,7 @@ fn list_setpoint_events(
                 lifetime_ms: 10_000,
                 ..build_setpoint(issued_ms + 1, 0)
             };
-            view.set_setpoint(now, Some((setpoint, Instant((issued_ms + 10_000) * 1000))));
+            view.set_setpoint(now, setpoint, Instant((issued_ms + 10_000) * 1000));
         }
         if time_ms.is_multiple_of(500) && (is_connected || is_running) {
             let report = RoundReport {
@@ -191,10 +191,13 @@ fn end_of_a_shortfall_names_the_last_command_that_the_fleet_has_missed() {
 }
 
 #[test]
-fn returning_gateway_lists_a_release_at_its_own_time_unless_a_slow_clock_has_numbered_it() {
-    for (sequence, expected_ms) in [(3_000_000, 3_000), (2_000, 60_000)] {
+fn returning_gateway_lists_a_release_at_its_own_time_unless_that_is_of_another_era() {
+    for (sequence, expected_ms) in [
+        (3_000_000, 3_000),
+        (MeshTime::from_era(1).to_rank(), 60_000),
+    ] {
         let mut view = build_view(4_000, Instant(0));
-        view.clock.0 = FleetTime(60_000);
+        view.clock = ViewClock::from_fleet_time(FleetTime(60_000));
         view.restore_stops(Instant(0), build_stops(Some(1_000), 0), true);
         view.set_stops(Instant(0), build_stops(None, sequence));
         assert_eq!(list_events(&mut view, 0), [(expected_ms, Released)]);
@@ -204,7 +207,7 @@ fn returning_gateway_lists_a_release_at_its_own_time_unless_a_slow_clock_has_num
 #[test]
 fn stop_that_arrives_after_a_later_release_is_listed_at_its_arrival() {
     let mut view = build_view(4_000, Instant(0));
-    view.clock.0 = FleetTime(60_000);
+    view.clock = ViewClock::from_fleet_time(FleetTime(60_000));
     view.set_stops(Instant(0), build_stops(Some(1_000), 3_000_000));
     assert_eq!(list_events(&mut view, 0), [(60_000, Stopped)]);
 }

@@ -14,13 +14,7 @@ fn get_rating_w() -> i64 {
 
 fn start_view() -> FleetView {
     let manifest = build_manifest(4).build_node_manifest(NodeId::from_gateway_index(0));
-    FleetView::new(
-        Instant(0),
-        FleetTime(0),
-        &manifest.unwrap(),
-        None,
-        Vec::new(),
-    )
+    FleetView::new(Instant(0), FleetTime(0), &manifest.unwrap(), Vec::new())
 }
 
 /// Site 0 has `state`, and the others are in service.

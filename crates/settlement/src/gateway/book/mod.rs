@@ -45,8 +45,6 @@ pub(super) struct Book {
     pub price_replica_sequence: Option<u64>,
     /// Of the next acknowledgement that the current entry decides.
     next_decision: DecisionId,
-    /// The number of sites with a receipt.
-    chain_count: usize,
     /// For the caller to take.
     pub decisions: Vec<Decision>,
 }
@@ -63,7 +61,6 @@ impl Book {
             exclusions: EXCLUSIONS.get(store, [0; 2])?.unwrap_or_default(),
             price_replica_sequence: PRICE_REPLICA_SEQUENCE.get(store, [0; 2])?,
             next_decision: DecisionId::default(),
-            chain_count: store.get_state().get_chains().len(),
             decisions: Vec::new(),
         })
     }
@@ -74,11 +71,6 @@ impl Book {
         self.progress
             .cursor
             .is_none_or(|cursor| cursor.weight_revision <= manifest.parameters.revision)
-    }
-
-    /// Whether most sites have run. Otherwise the fleet time can only be provisional.
-    pub fn has_had_most_sites(&self, manifest: &Manifest) -> bool {
-        2 * self.chain_count > manifest.parameters.site_count as usize
     }
 
     /// Applies the entry after `progress.applied`. `command` is `None` for one of Raft's own entries.
@@ -130,7 +122,6 @@ impl Book {
             }
         }
         self.progress.applied = position;
-        self.chain_count = store.get_state().get_chains().len();
         let open_period = self.find_open_period(store)?;
         if (store.get_state()).is_checkpoint_due(position.index, is_deadline.then_some(open_period))
         {

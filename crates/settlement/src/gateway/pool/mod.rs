@@ -263,9 +263,7 @@ impl<D: Disk> Pool<D> {
                 .all(|voters| is_quorum(responsive_gateways, *voters, retired)),
             log: self.replica.get_state(now),
             has_lost_data: self.has_lost_data(),
-            awaits_time: self
-                .delivery
-                .is_time_unconfirmed(&self.book, &self.manifest),
+            awaits_time: self.delivery.is_time_provisional,
             is_restoring: self.book.progress.is_restoring,
             next_interval: self.book.progress.cursor.map(|cursor| cursor.interval),
             is_current: self.is_recently_current(now),

@@ -1,0 +1,129 @@
+//! How a setpoint enters a node, and how far it has spread among the gateways.
+
+use super::Node;
+use crate::flood::PeerFloodState;
+use crate::wire::setpoint::CompactSetpoint;
+use crate::{CommandState, SetpointError, SetpointStatus};
+use nexbridge_types::{GatewaySet, Instant, MeshTime, Power, Setpoint, SetpointTimes, Signed};
+
+/// A sequence in fleet time that exceeds that of the same command by less than this renews it.
+const MAX_RENEWAL_STEP: u64 = MeshTime::RANKS_PER_MS / 2;
+
+impl Node {
+    /// The newest setpoint that the node has seen, expired or not.
+    pub fn get_setpoint(&self, now: Instant) -> Option<SetpointStatus> {
+        self.command.flood.get_status(now)
+    }
+
+    /// `None` unless a setpoint is in force.
+    pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {
+        self.command.flood.get_commanded_power(now)
+    }
+
+    /// Returns the highest rank of a setpoint that this gateway knows of.
+    pub fn get_highest_rank(&self) -> u64 {
+        self.command.flood.get_highest_rank()
+    }
+
+    /// A gateway stores it after every change.
+    pub fn get_command_state(&self) -> CommandState {
+        self.command.flood.ranks.state
+    }
+
+    /// Takes that of an earlier process, so that no setpoint returns which was superseded then.
+    pub fn restore_command_state(&mut self, state: CommandState) {
+        self.command.flood.ranks.restore_state(state);
+    }
+
+    /// Returns the mesh times of `setpoint`, or `None` if it has fleet times and the node has no time. A renewal
+    /// follows the rank of its command, whatever anchor has been set since.
+    pub fn find_setpoint_times(&self, now: Instant, setpoint: &Setpoint) -> Option<SetpointTimes> {
+        let (sequence, issued_at_ms) = (setpoint.sequence, setpoint.issued_at_ms);
+        if let Some(times) = SetpointTimes::from_signed_fields(sequence, issued_at_ms) {
+            return Some(times);
+        }
+        let held = self.get_setpoint(now);
+        if let Some(held) = held
+            .as_ref()
+            .filter(|held| held.setpoint.value == *setpoint)
+        {
+            return Some(held.times);
+        }
+        let renewed_rank = held.and_then(|held| {
+            let step = sequence.checked_sub(held.setpoint.value.sequence)?;
+            (step < MAX_RENEWAL_STEP && held.setpoint.value.has_same_command(setpoint))
+                .then(|| held.times.rank.saturating_add(step))
+        });
+        let lag = MeshTime(self.get_stated_time(now)?.utc.lag_ms);
+        Some(SetpointTimes {
+            rank: renewed_rank.unwrap_or(sequence.saturating_add(lag.to_rank())),
+            issued_at: MeshTime(issued_at_ms.saturating_add(lag.0)),
+        })
+    }
+
+    /// Verifies the operator's setpoint and floods it. Only a gateway takes one with fleet times. Repeating the
+    /// newest one succeeds and renews nothing.
+    pub fn submit_setpoint(
+        &mut self,
+        now: Instant,
+        signed: Signed<Setpoint>,
+    ) -> Result<(), SetpointError> {
+        self.detect_pause(now);
+        if (self.get_setpoint(now)).is_some_and(|held| held.setpoint == signed) {
+            return Ok(());
+        }
+        let mut compact = CompactSetpoint::new(&signed, &[]);
+        if compact.get_id().is_none()
+            && let Some(times) = self.find_setpoint_times(now, &signed.value)
+            && let Some(index) = self.manifest.member.id.get_gateway_index()
+            && let Some(secret) = &self.rounds.secret
+        {
+            compact.add_conversion(times, index, secret);
+        }
+        let outcome = (self.command.flood).accept(now, signed, &compact, &self.manifest.parameters);
+        match outcome {
+            Ok(()) => self.handle_new_setpoint(now),
+            Err(_) => self.counters.rejected_setpoints += 1,
+        }
+        outcome
+    }
+
+    /// Must follow every change of the mesh time, the floor, the lease or the manifest.
+    pub(super) fn review_setpoint(&mut self, now: Instant) {
+        let (flood, parameters) = (&mut self.command.flood, &self.manifest.parameters);
+        flood.clock = self.rounds.clock.get_time(now).map(|time| (time, now));
+        if flood.drop_invalid_setpoint(parameters) {
+            for neighbor in &mut self.neighbors {
+                neighbor.flood = PeerFloodState::default();
+            }
+        }
+        if flood.take_clock_effect(now) {
+            self.command.handle_setpoint(now);
+        }
+        self.confirm_rank(now);
+    }
+
+    pub(super) fn confirm_rank(&mut self, now: Instant) {
+        if self.manifest.member.id.is_gateway()
+            && let Some(lease) = self.command.get_newest_lease()
+            && lease.has_quorum
+            && now < lease.get_end()
+        {
+            self.command.flood.confirm_newest_rank();
+        }
+    }
+
+    /// Whether a component with the gateways `present` may deliver this node's newest setpoint.
+    pub fn has_quorum(&self, now: Instant, present: GatewaySet) -> bool {
+        (self.command.flood).has_quorum(now, present, &self.manifest.parameters)
+    }
+
+    /// Returns this gateway and its neighbors that have acknowledged the setpoint with `times`, or a later one.
+    pub fn list_setpoint_holders(&self, times: SetpointTimes) -> GatewaySet {
+        (self.neighbors.iter())
+            .filter(|neighbor| neighbor.flood.holds_setpoint(times))
+            .map(|neighbor| neighbor.link.peer.id)
+            .chain([self.manifest.member.id])
+            .collect()
+    }
+}
