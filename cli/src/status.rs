@@ -181,7 +181,7 @@ fn format_status(status: &Status) -> Vec<String> {
                 format!(
                     "by ratio consensus at {ratio_count} sites, gathered at {}{}",
                     site_count.saturating_sub(ratio_count),
-                    format_ratio_share(status.ratio_consensus.mean_percent)
+                    format_ratio_share(status.ratio_consensus.mean_share)
                 )
             }),
         ),
@@ -193,7 +193,7 @@ fn format_status(status: &Status) -> Vec<String> {
                 } else {
                     "gathered"
                 };
-                source.to_owned() + &format_ratio_share(status.ratio_consensus.curve_percent)
+                source.to_owned() + &format_ratio_share(status.ratio_consensus.curve_share)
             }),
         ),
         (
@@ -215,9 +215,9 @@ fn format_status(status: &Status) -> Vec<String> {
         .collect()
 }
 
-fn format_ratio_share(percent: Option<f64>) -> String {
-    percent.map_or(String::new(), |percent| {
-        format!("; ratio consensus {percent}% of the time")
+fn format_ratio_share(share: Option<f64>) -> String {
+    share.map_or(String::new(), |share| {
+        format!("; ratio consensus {:.1}% of the time", 100.0 * share)
     })
 }
 

@@ -209,16 +209,16 @@ pub struct SettlementProgress {
     pub newest_saved_interval: Option<u64>,
 }
 
-/// The gather supplies whatever ratio consensus does not. The shares are of the last 10 minutes, as far as this gateway
+/// The gather supplies whatever ratio consensus does not. The shares, from 0 to 1, are of the last 10 minutes, as far as this gateway
 /// has had results in them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RatioConsensusStatus {
     /// Whether the summed offer curve in use comes from ratio consensus, which takes `finish = "diffuse"`.
     pub is_curve_from_ratio: Option<bool>,
     /// The share of the time for which it did.
-    pub curve_percent: Option<f64>,
+    pub curve_share: Option<f64>,
     /// The share of the reachable sites' time in which they balanced toward the mean from ratio consensus.
-    pub mean_percent: Option<f64>,
+    pub mean_share: Option<f64>,
 }
 
 /// One gateway's view of the fleet. Measured figures are null until the first round has finished,

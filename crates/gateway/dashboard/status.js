@@ -34,7 +34,7 @@ import { getElement } from "./poll.js";
  * @property {"unknown" | "idle" | "balanced" | "limited_by_power" | "limited_by_cap"} balancing
  * @property {number | null} unbalanced_site_count
  * @property {number | null} ratio_mean_site_count
- * @property {{is_curve_from_ratio: boolean | null, curve_percent: number | null, mean_percent: number | null}} ratio_consensus
+ * @property {{is_curve_from_ratio: boolean | null, curve_share: number | null, mean_share: number | null}} ratio_consensus
  * @property {{due_interval: number | null, saved_site_count: number, counted_site_count: number}} settlement
  * @property {{version: string, site_count: number}[]} versions
  */
@@ -131,9 +131,10 @@ function showPower(status) {
 
 /** @param {Status} status */
 function showConsensus({ ratio_mean_site_count: siteCount, ratio_consensus: consensus }) {
-  if (consensus.mean_percent === null) return showTile("consensus", "–", "Unknown");
+  if (consensus.mean_share === null) return showTile("consensus", "–", "Unknown");
   const uses = [...(siteCount ? ["Mean"] : []), ...(consensus.is_curve_from_ratio ? ["Curves"] : [])];
-  const shares = `Last 10 min: mean ${consensus.mean_percent}%, curves ${consensus.curve_percent}%`;
+  const [mean, curves] = [consensus.mean_share, consensus.curve_share].map((share) => (100 * (share ?? 0)).toFixed(1));
+  const shares = `Last 10 min: mean ${mean}%, curves ${curves}%`;
   showTile("consensus", uses.join(", ") || "Not in use", `Mean at ${siteCount} sites\n${shares}`);
 }
 

@@ -59,7 +59,7 @@ fn diffuse_leases_its_own_ratios_while_the_fleet_balances() {
     for status in simulation.fetch_statuses() {
         let consensus = status.ratio_consensus;
         assert_eq!(consensus.is_curve_from_ratio, Some(true));
-        assert!(consensus.curve_percent > Some(80.0), "{consensus:?}");
+        assert!(consensus.curve_share > Some(0.8), "{consensus:?}");
     }
     let outcome = simulation.finish();
     assert_eq!(outcome.violations, [""; 0]);

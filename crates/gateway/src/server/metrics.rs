@@ -272,7 +272,7 @@ fn list_gauges(
         (
             "ratio_mean_share",
             "Share of the sites' last 10 minutes in which they used the mean from ratio consensus",
-            (status.ratio_consensus.mean_percent).map(|percent| percent / 100.0),
+            status.ratio_consensus.mean_share,
         ),
         (
             "ratio_curve_in_use",
@@ -282,7 +282,7 @@ fn list_gauges(
         (
             "ratio_curve_share",
             "Share of the last 10 minutes in which the summed offer curve came from ratio consensus",
-            (status.ratio_consensus.curve_percent).map(|percent| percent / 100.0),
+            status.ratio_consensus.curve_share,
         ),
         (
             "unreachable_sites",

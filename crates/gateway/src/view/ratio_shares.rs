@@ -57,16 +57,16 @@ impl RatioShares {
             let recent = (self.buckets.iter()).filter(|bucket| now - bucket.started_at < WINDOW);
             recent.map(get_field).sum()
         };
-        let compute_percent =
-            |part: f64, whole: f64| (whole > 0.0).then(|| (1e3 * part / whole).round() / 10.0);
+        let compute_share =
+            |part: f64, whole: f64| (whole > 0.0).then(|| (1e3 * part / whole).round() / 1e3);
         RatioConsensusStatus {
             is_curve_from_ratio: (self.newest)
                 .map(|(_, report)| report.curve_source == TotalsSource::Ratio),
-            curve_percent: compute_percent(
+            curve_share: compute_share(
                 sum_field(|bucket| bucket.ratio_curve_seconds),
                 sum_field(|bucket| bucket.seconds),
             ),
-            mean_percent: compute_percent(
+            mean_share: compute_share(
                 sum_field(|bucket| bucket.ratio_mean_site_seconds),
                 sum_field(|bucket| bucket.site_seconds),
             ),
@@ -105,17 +105,14 @@ mod tests {
         add_results(&mut shares, (100..=400).step_by(2), true);
         let expected = RatioConsensusStatus {
             is_curve_from_ratio: Some(true),
-            curve_percent: Some(75.0),
-            mean_percent: Some(87.5),
+            curve_share: Some(0.75),
+            mean_share: Some(0.875),
         };
         assert_eq!(shares.build_status(Instant(400_000_000)), expected);
         assert_eq!(
-            shares.build_status(Instant(710_000_000)).curve_percent,
-            Some(100.0)
+            shares.build_status(Instant(710_000_000)).curve_share,
+            Some(1.0)
         );
-        assert_eq!(
-            shares.build_status(Instant(1_001_000_000)).mean_percent,
-            None
-        );
+        assert_eq!(shares.build_status(Instant(1_001_000_000)).mean_share, None);
     }
 }

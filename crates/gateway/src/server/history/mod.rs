@@ -201,12 +201,6 @@ fn insert_status(connection: &Connection, status: &Status, is_command_known: boo
             .and(age_s)
             .map(|age_s| (age_s * 1e3).round() as i64)
     });
-    let ratio_mean_percent = measured
-        .and_then(|status| {
-            (100 * u64::from(status.ratio_mean_site_count?))
-                .checked_div(status.reachable_site_count?.into())
-        })
-        .map(|percent| percent.min(100) as u8);
     refill::end_open_gaps(connection, time_ms)?;
     if shortfall_w.is_some() {
         delete_future_rows(connection, time_ms)?;
@@ -223,7 +217,7 @@ fn insert_status(connection: &Connection, status: &Status, is_command_known: boo
         min_age_ms,
         max_age_ms,
         is_command_known,
-        ratio_mean_percent,
+        measured.and_then(|status| status.ratio_mean_site_count),
         measured.and_then(|status| status.ratio_consensus.is_curve_from_ratio),
     ])?;
     if row_count == 0 {
@@ -440,7 +434,7 @@ impl HistoryReader {
             HistoryTable::Power => (
                 POWER,
                 "power",
-                "commanded_w,delivered_w,shortfall_w,circulating_w,unreachable_site_count,min_age_ms,max_age_ms,is_command_known,ratio_mean_percent,is_curve_from_ratio",
+                "commanded_w,delivered_w,shortfall_w,circulating_w,unreachable_site_count,min_age_ms,max_age_ms,is_command_known,ratio_mean_site_count,is_curve_from_ratio",
             ),
             HistoryTable::Commands => (
                 COMMANDS,

@@ -115,13 +115,13 @@ fn power_rows_state_the_sources_of_the_mean_and_of_the_curves() {
     let Record::Status(status) = &mut record else {
         unreachable!("build_status returns a status");
     };
-    (status.ratio_mean_site_count, status.reachable_site_count) = (Some(30), Some(40));
+    status.ratio_mean_site_count = Some(30);
     status.ratio_consensus.is_curve_from_ratio = Some(true);
     let mut writer = HistoryWriter::open(directory.path(), Arc::default()).unwrap();
     writer.append_records(&[record]).unwrap();
     let lines = export_table(directory.path(), HistoryTable::Power);
-    assert!(lines[0].ends_with(",ratio_mean_percent,is_curve_from_ratio"));
-    assert!(lines[1].ends_with(",75,1"), "{}", lines[1]);
+    assert!(lines[0].ends_with(",ratio_mean_site_count,is_curve_from_ratio"));
+    assert!(lines[1].ends_with(",30,1"), "{}", lines[1]);
 }
 
 #[test]
