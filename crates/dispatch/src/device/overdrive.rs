@@ -23,6 +23,8 @@ const MIN_EXTRA_SHARE: f64 = 0.03;
 /// An error below this share of the step is not worth a pulse. A reversal's tolerance is 0.5%.
 const MIN_ERROR_SHARE: f64 = 0.004;
 const MAX_PULSE_COUNT: u8 = 3;
+/// While the readings agree with the model or are too noisy to test it, only one step in this many has a poll at the end of its pulse.
+const CHECKPOINT_STEP_COUNT: u8 = 8;
 /// The weight of one reading in the trim.
 const TRIM_WEIGHT: f64 = 0.5;
 /// A step without a pulse takes this share off the trim, so that wrong readings do not end the pulses for ever.
@@ -104,6 +106,8 @@ pub(super) struct Overdrive {
     drift: LagState,
     steady: f64,
     checkpoint: Option<Checkpoint>,
+    /// Counts down the steps until the next checkpoint.
+    trusted_step_count: u8,
     /// That of the newest measured pulse, as a share of its step.
     previous_overshoot: f64,
 }
@@ -126,6 +130,7 @@ impl Overdrive {
             drift: LagState::default(),
             steady: 0.0,
             checkpoint: None,
+            trusted_step_count: 0,
             previous_overshoot: 0.0,
         })
     }
@@ -156,6 +161,7 @@ impl Overdrive {
             self.trim *= 1.0 - TRIM_DECAY_SHARE;
         }
         (self.step_size, self.pulse_count, self.checkpoint) = (size, 0, None);
+        self.trusted_step_count = self.trusted_step_count.saturating_sub(1);
         self.steady += size;
     }
 
@@ -175,7 +181,8 @@ impl Overdrive {
             Phase::Idle => return 0.0,
             Phase::Holding { end_at } if now < end_at => return self.state.extra,
             Phase::Holding { end_at } => {
-                self.checkpoint = (self.pulse_count == 1).then_some(Checkpoint {
+                let is_measured = self.pulse_count == 1 && self.trusted_step_count == 0;
+                self.checkpoint = is_measured.then_some(Checkpoint {
                     due_at: end_at,
                     start: self.state,
                 });
@@ -298,7 +305,10 @@ impl Overdrive {
         else {
             return;
         };
-        if sampled_at < self.state.time || start.extra.abs() <= MIN_SIGNAL_RATIO * error {
+        if start.extra.abs() <= MIN_SIGNAL_RATIO * error {
+            self.trusted_step_count = CHECKPOINT_STEP_COUNT;
+            return;
+        } else if sampled_at < self.state.time {
             return;
         }
         let lag_s = self.get_lag_s();
@@ -306,6 +316,9 @@ impl Overdrive {
             [self.state, self.drift].map(|state| state.predict_error(sampled_at, lag_s));
         let expected = self.steady - step_error - drift_error;
         let measured = ((setpoint - expected) / self.step_size).max(-MAX_UNDERSHOOT_SHARE);
+        if measured.abs() <= MIN_ERROR_SHARE / 2.0 {
+            self.trusted_step_count = CHECKPOINT_STEP_COUNT;
+        }
         // A lost write, a new limit or a stall just before a write looks like a wrong lag, but at one pulse only.
         let previous = std::mem::replace(&mut self.previous_overshoot, measured);
         let overshoot = measured.clamp(previous.min(0.0), previous.max(0.0));

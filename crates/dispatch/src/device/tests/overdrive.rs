@@ -78,6 +78,28 @@ fn wrong_lag_is_never_slower_than_no_overdrive_and_its_overshoot_ends() {
 }
 
 #[test]
+fn confirmed_lag_is_measured_at_every_eighth_step() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    let poll_counts = [1.0, -1.0].repeat(8).into_iter().map(|sign| {
+        bench.set_share(sign * COMMAND);
+        // The bench would hide a requested poll by making it at once.
+        bench.run(0.01);
+        let end_at = bench.device.get_next_write_time().unwrap();
+        let assigned = Power(bench.get_assignment() as i64);
+        let power = bench.device.poll_write(end_at, assigned, false).unwrap();
+        let is_requested = bench.device.get_next_poll_time() == Some(end_at);
+        bench.now = end_at;
+        bench.model.set_power(end_at, power);
+        bench.run(2.0);
+        usize::from(is_requested)
+    });
+    assert_eq!(
+        Vec::from_iter(poll_counts),
+        [1, 0, 0, 0, 0, 0, 0, 0].repeat(2)
+    );
+}
+
+#[test]
 fn slightly_late_timer_is_trimmed_away() {
     let mut bench = Bench::commission(Inverter::IDEAL);
     bench.timer_lateness = Duration::from_millis(10);
@@ -217,7 +239,10 @@ fn changes_during_a_pulse_do_not_distort_the_later_pulses() {
 #[test]
 fn one_reading_of_an_undershoot_does_not_extend_the_next_pulse() {
     let mut bench = Bench::commission(Inverter::IDEAL);
-    measure_reversals(&mut bench, 2);
+    // The ninth step is the next that is measured.
+    measure_reversals(&mut bench, 6);
+    bench.set_share(0.0);
+    bench.run(2.0);
     bench.set_share(COMMAND);
     bench.alter_reading = |reading| reading.power.0 /= 2;
     bench.run(0.1);
