@@ -1,7 +1,8 @@
 //! `nexbridge demo`.
 
 use nexbridge_runner::{
-    Interrupted, RunOptions, choose_site_count, report_error, report_traces, run_scenario,
+    Interrupted, RunOptions, choose_site_count, choose_temporary_directory, report_error,
+    report_traces, run_scenario,
 };
 use nexbridge_scenario::{GeneratorOptions, generate_scenario};
 use std::path::PathBuf;
@@ -30,7 +31,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     generator.settings.duration_s = arguments.duration;
     let scenario = generate_scenario(&generator)?;
-    let temporary_directory = tempfile::TempDir::with_prefix("nexbridge-demo-")?;
+    let temporary_directory = tempfile::TempDir::with_prefix_in(
+        "nexbridge-demo-",
+        choose_temporary_directory(scenario.sites.len()),
+    )?;
     let output_directory = (arguments.output.as_deref()).unwrap_or(temporary_directory.path());
     let options = RunOptions {
         trace_interval_s: (arguments.duration / MAX_BATTERY_ROW_COUNT).ceil() as u32,

@@ -2,6 +2,8 @@
 
 use anyhow::Result;
 use nix::sys::resource::{Resource, getrlimit};
+use nix::sys::statvfs::statvfs;
+use std::path::PathBuf;
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 /// Every prepared command holds a log file open, and every spawn copies the descriptor table.
@@ -16,8 +18,25 @@ const MIN_IDLE_SHARE: f32 = 0.9;
 const REFERENCE_SITE_COUNT: u64 = 4000;
 /// PSS, kernel stacks, page tables, socket buffers and traces, with a margin of about two.
 const MEMORY_PER_SITE: u64 = 6 << 20;
+const MEMORY_DIRECTORY: &str = "/dev/shm";
+/// A site's files take 0.2 MiB at first, and its ledger's write-ahead log grows to 1 MiB.
+const FILE_SIZE_PER_SITE: u128 = 2 << 20;
 /// Threads count against `RLIMIT_NPROC`, as do the user's other processes.
 const TASKS_PER_SITE: u64 = 7;
+
+/// Returns the directory for the files of a run that keeps none. Real sites have a disk each, whereas here the first
+/// transactions of all ledgers would queue for one, so it is in memory if that has room and `TMPDIR` is not set.
+pub fn choose_temporary_directory(site_count: usize) -> PathBuf {
+    let has_room = statvfs(MEMORY_DIRECTORY).is_ok_and(|usage| {
+        u128::from(usage.blocks_available()) * u128::from(usage.fragment_size())
+            >= FILE_SIZE_PER_SITE * site_count as u128
+    });
+    if has_room && std::env::var_os("TMPDIR").is_none() {
+        MEMORY_DIRECTORY.into()
+    } else {
+        std::env::temp_dir()
+    }
+}
 
 pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)

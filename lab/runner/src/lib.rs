@@ -23,7 +23,7 @@ mod single_host;
 mod stalls;
 mod summary;
 
-pub use capacity::choose_site_count;
+pub use capacity::{choose_site_count, choose_temporary_directory};
 pub use exclusions::record_exclusions;
 pub use interrupt::{Interrupt, Interrupted};
 pub use logs::UnexpectedExit;
