@@ -49,3 +49,21 @@ If a tenth of the fleet stalls, that is at most 7% of a reversal's command.
 - The ramp regression took a second-order inverter for a ramp-limited one. Letting an adequate fit overrule it is safe only with steps of two
   sizes: steps of one size make a high ramp limit look like a second lag, whose pulse would overshoot a small step by about 9% (computed).
 - A power register with a filter of its own still adds to the fitted lag, and no reading can show that.
+
+## Steps that end at the rating
+
+With 50% of excess at every first-order site, the mixed fleet was no faster. I suspected the second-order pulse, but a count showed that a test
+up to the rating left 36 of 132 second-order inverters without a model, and a test at 20% none. The rating clips their overshoot, so no linear model fits those steps.
+The fit now omits a step that ends within a quarter of its size of the rating, and all 562 fast inverters of that fleet get a model.
+
+| Simulated response: p50, slowest (s) | Before | After |
+|---|---|---|
+| 1,000 mixed sites, seed 43015 | 0.27, 0.29 | 0.24, 0.25 |
+| 4,000, seed 43013 | 0.28, 0.30 | 0.25, 0.26 |
+
+## The error after a test at 20% is no overshoot of a pulse
+
+The same 1,000 sites after the default commissioning are up to 6.3% off, and break P1. The error has one sign whatever the command, builds up over seconds, and is gone
+18 s after the start. Balancing then ramps toward the ratings, and meets the hidden limits of 23 sites, each of which takes 1 to 14 s to find. Without those limits
+the largest overshoot is 0.96% and P1 holds; without the ramp limits nothing changes. No controller knows such a limit before the power has reached it, so only
+a test up to the rating, or a slower first ramp that misses the balance deadline, prevents this.

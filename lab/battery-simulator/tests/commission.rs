@@ -96,7 +96,7 @@ fn field_inverters_pass_with_profiles_near_their_parameters() {
         }
     }
     assert!(
-        100 * fitted_count >= 90 * fast_count,
+        100 * fitted_count >= 98 * fast_count,
         "{fitted_count} of {fast_count}"
     );
 }

@@ -124,16 +124,16 @@ fn assert_handover_stays_within_the_commands(seed: u64) {
 
 #[test]
 fn handover_between_unequal_inverters_stays_within_the_commands_on_slow_links() {
-    (1..=2)
-        .chain(4..=13)
-        .for_each(assert_handover_stays_within_the_commands);
+    (1..=13).for_each(assert_handover_stays_within_the_commands);
 }
 
-/// A known issue: the first setpoint is exceeded by 1.06% for 10 ms.
+/// A known issue: in 3 of 270 seeds, a setpoint is exceeded by just over 1%, about 0.3 s after it.
 #[test]
 #[should_panic(expected = "no_swing")]
 fn step_during_a_balancing_ramp_of_unequal_inverters_stays_within_the_commands() {
-    assert_handover_stays_within_the_commands(3);
+    [32, 98, 221]
+        .into_iter()
+        .for_each(assert_handover_stays_within_the_commands);
 }
 
 #[test]

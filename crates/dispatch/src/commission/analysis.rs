@@ -18,6 +18,9 @@ const SETTLED_NOISE_COUNT: f64 = 6.0;
 /// passes the middle one of `FIT_FRACTIONS`.
 const MAX_PEAK_RISE_TIME_COUNT: f64 = 3.0;
 
+/// That of a second-order lag with a damping ratio of 0.4, as a share of the step.
+const MAX_OVERSHOOT_SHARE: f64 = 0.25;
+
 /// A least-squares fit of `y = intercept + slope * x`.
 struct Line {
     intercept: f64,
@@ -79,7 +82,12 @@ pub(super) fn build_profile(
     let [max_charge_w, max_discharge_w] =
         [-1.0, 1.0].map(|sign| find_limit(steps, register, &line, sign));
     let mean_delay_s = measure_delay(steps, register);
-    let points = pool_responses(steps, 2.0 * register.get_threshold_w());
+    // The rating clips the overshoot of a step that ends near it, and no linear model then fits.
+    let is_linear = |size_w: f64, final_w: f64| {
+        size_w > 2.0 * register.get_threshold_w()
+            && final_w.abs() + MAX_OVERSHOOT_SHARE * size_w <= rating_w
+    };
+    let points = pool_responses(steps, is_linear);
     let lag = fit_lag_model(&points, noise_w.hypot(register.step_w), mean_delay_s);
     let progress = list_progress(steps, register);
     let ramp_fit = fit_progress(progress.iter(), |point| point.distance_w).filter(|ramp| {
@@ -194,13 +202,13 @@ fn fit_lag<'a>(points: impl Iterator<Item = &'a Progress> + Clone) -> Option<Lin
     fit_progress(points, |point| -(-point.fraction).ln_1p())
 }
 
-/// Returns the samples of all steps larger than `min_size_w`, in the order of their times. Each step meets the
+/// Returns the samples of the steps whose size and final power pass `is_included`, in time order. Each step meets the
 /// register's refresh at another phase, so together they resolve a response that is shorter than its period.
-fn pool_responses(steps: &[Step], min_size_w: f64) -> Vec<ResponsePoint> {
+fn pool_responses(steps: &[Step], is_included: impl Fn(f64, f64) -> bool) -> Vec<ResponsePoint> {
     let mut points = Vec::new();
     for (step, initial_w, final_w) in list_transitions(steps) {
         let size_w = (final_w - initial_w).abs();
-        if size_w > min_size_w {
+        if is_included(size_w, final_w) {
             points.extend(step.samples[1..].iter().map(|sample| ResponsePoint {
                 time_s: sample.time_s,
                 fraction: (sample.power_w - initial_w) / (final_w - initial_w),
@@ -216,7 +224,8 @@ fn pool_responses(steps: &[Step], min_size_w: f64) -> Vec<ResponsePoint> {
 fn measure_overshoot(steps: &[Step], register: &Register) -> Option<Overshoot> {
     let threshold_w = compute_settled_threshold_w(register);
     // In a smaller step, noise can hide the start of the movement.
-    let points = pool_responses(steps, threshold_w / 2.0 / FIT_FRACTIONS[0]);
+    let min_size_w = threshold_w / 2.0 / FIT_FRACTIONS[0];
+    let points = pool_responses(steps, |size_w, _| size_w > min_size_w);
     let risen = (points.iter()).find(|point| point.fraction > FIT_FRACTIONS[1])?;
     let max_time_s = MAX_PEAK_RISE_TIME_COUNT * risen.time_s;
     let (mut dead_time_s, mut peak) = (0.0, None::<(f64, f64)>);
@@ -246,7 +255,7 @@ fn compute_settled_threshold_w(register: &Register) -> f64 {
 /// Returns the area between a unit step and its response. That is the time by which the power trails a ramp,
 /// whatever the order of the lag.
 fn measure_delay(steps: &[Step], register: &Register) -> f64 {
-    let points = pool_responses(steps, 2.0 * register.get_threshold_w());
+    let points = pool_responses(steps, |size_w, _| size_w > 2.0 * register.get_threshold_w());
     let Some(first) = points.first() else {
         return 0.0;
     };
