@@ -133,8 +133,8 @@ function showPower(status) {
 function showConsensus({ ratio_mean_site_count: siteCount, ratio_consensus: consensus }) {
   if (consensus.mean_share === null) return showTile("consensus", "–", "Unknown");
   const uses = [...(siteCount ? ["Mean"] : []), ...(consensus.is_curve_from_ratio ? ["Curves"] : [])];
-  const [mean, curves] = [consensus.mean_share, consensus.curve_share].map((share) => (100 * (share ?? 0)).toFixed(1));
-  const shares = `Last 10 min: mean ${mean}%, curves ${curves}%`;
+  const [mean, curves] = [consensus.mean_share, consensus.curve_share].map((share) => (share ?? 0).toFixed(2));
+  const shares = `Share of 10 min: mean ${mean}, curves ${curves}`;
   showTile("consensus", uses.join(", ") || "Not in use", `Mean at ${siteCount} sites\n${shares}`);
 }
 
