@@ -218,6 +218,26 @@ impl Consensus {
         )
     }
 
+    /// Does nothing unless this replica leads, or during a change of the voters, which appends an entry by itself.
+    pub fn append_empty_entry(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let voters = context.state.outline.get_voters();
+        if voters
+            == context
+                .state
+                .outline
+                .get_voters_at(self.node.commit_index().get())
+        {
+            self.node
+                .propose_config(build_config(voters.current, voters.next));
+        }
+        self.perform_actions(now, None, context, storage)
+    }
+
     pub fn propose(
         &mut self,
         now: Instant,

@@ -83,6 +83,8 @@ pub(crate) enum Body {
         nonce: u64,
         /// `None` from a replica that resumes its stored incarnation.
         new_incarnation: Option<Incarnation>,
+        /// Asks the leader for an entry after this position. See `recovery.rs`.
+        fence: Option<Position>,
     },
     Status(Status),
     Fetch(Fetch),
@@ -140,6 +142,8 @@ pub(crate) struct Status {
     pub voters: Voters,
     /// Whether the sender has finished a recovery, and has no reason to distrust its disk since.
     pub is_recovered: bool,
+    /// `None` unless the sender leads.
+    pub leader_commit_index: Option<u64>,
     /// `None` while the sender's own is unconfirmed.
     pub sender_incarnation: Option<Incarnation>,
     pub receiver_incarnation: Option<Incarnation>,

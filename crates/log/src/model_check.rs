@@ -1,9 +1,11 @@
-//! Explores every interleaving of up to three real replicas within a budget of faults, also while a
+//! Explores every interleaving of up to three real replicas, or of five in given roles, within a budget of faults, also while a
 //! revision of the manifest changes the voters.
 //!
 //! A message stays in the network, so it may be delivered at any later time, repeatedly or never, also
 //! after a restart of either end. Only `Status` and `AppendReceived` are delivered once, immediately.
 //! A state with more messages can do all that one with fewer can, so the latter is skipped.
+
+mod five_gateways;
 
 use crate::message::Body;
 use crate::snapshot::get_snapshot_index;
@@ -53,13 +55,15 @@ struct World {
     messages: BTreeMap<u64, Rc<(u8, u8, Message)>>,
     budget: Budget,
     /// A reboot may be a move to another machine, which leaves a disk that seems current.
-    former_disks: [Option<MemoryStorage>; 3],
+    former_disks: [Option<MemoryStorage>; 5],
     /// The greatest committed position, with the term of the replica that first reported it.
     committed: (Position, u64),
     leaders: BTreeMap<u64, u8>,
     revisions: Revisions,
     /// The revision that each gateway has.
-    memberships: [Membership; 3],
+    memberships: Vec<Membership>,
+    /// The senders and receivers between which every further message is lost.
+    cut_links: &'static [(u8, u8)],
     /// The committed index at the time of the read request.
     min_read_index: u64,
 }
@@ -73,10 +77,13 @@ fn compute_hash(value: &impl Hash) -> u64 {
 impl World {
     /// g0 leads, and all have committed its first entry.
     fn new(budget: Budget, revisions: Revisions) -> Self {
-        let memberships = [0, 1, 2]
-            .map(|index| build_membership(revisions, usize::from(revisions[0] >> index & 1 == 0)));
-        let mut disks = vec![MemoryStorage::default(); 3];
-        let replicas = (0..3)
+        let gateway_count = (revisions[0] | revisions[1]).count_ones().max(3) as u8;
+        let memberships =
+            Vec::from_iter((0..gateway_count).map(|index| {
+                build_membership(revisions, usize::from(revisions[0] >> index & 1 == 0))
+            }));
+        let mut disks = vec![MemoryStorage::default(); gateway_count.into()];
+        let replicas = (0..gateway_count)
             .map(|index| {
                 Replica::new(
                     Instant(0),
@@ -98,6 +105,7 @@ impl World {
             leaders: BTreeMap::new(),
             revisions,
             memberships,
+            cut_links: &[],
             min_read_index: 0,
         };
         world.replicas[0].confirm_membership();
@@ -229,6 +237,9 @@ impl World {
         self.check_invariants(index);
         self.check_snapshot(index);
         while let Some(transmit) = self.replicas[index].poll_transmit() {
+            if self.cut_links.contains(&(index as u8, transmit.peer)) {
+                continue;
+            }
             let is_immediate = matches!(
                 transmit.message.0,
                 Body::Status(_) | Body::AppendReceived { .. }
@@ -412,7 +423,7 @@ impl World {
             Vec::from_iter(self.disks.iter().map(Storage::get_snapshot)),
             self.committed,
             &self.leaders,
-            self.memberships,
+            &self.memberships,
             self.min_read_index,
         )
             .hash(&mut hasher);
@@ -427,39 +438,14 @@ fn explore_states(budget: Budget, revisions: Revisions) -> usize {
     let mut max_pipeline_depth = 0;
     let mut has_installed_snapshot = false;
     let backups = start.disks.clone();
-    let is_subset = |a: &[u64], b: &[u64]| {
-        a.len() <= b.len() && a.iter().all(|key| b.binary_search(key).is_ok())
-    };
-    let mut message_sets = HashMap::<u64, Vec<Vec<u64>>>::new();
-    let mut state_count = 0;
-    let mut stack = vec![start];
-    while let Some(world) = stack.pop() {
-        let fingerprint = world.compute_fingerprint();
-        let mut successors = world.list_successors(&backups);
-        // A step that only adds messages disables nothing, so it may come first.
-        let is_extension = |next: &World| {
-            next.messages.len() > world.messages.len() && next.compute_fingerprint() == fingerprint
-        };
-        if let Some(index) = successors.iter().position(is_extension) {
-            stack.push(successors.swap_remove(index));
-            continue;
-        }
-        state_count += 1;
+    let visit_state = |world: &World| {
         has_final_voters |= world.has_final_voters();
         has_installed_snapshot |= world.budget.snapshot_count == budget.snapshot_count
             && world.disks[2].get_snapshot().is_some();
         max_pipeline_depth = (world.replicas.iter().map(Replica::get_pipeline_depth))
             .fold(max_pipeline_depth, usize::max);
-        for next in successors {
-            let keys = Vec::from_iter(next.messages.keys().copied());
-            let visited = message_sets.entry(next.compute_fingerprint()).or_default();
-            if !visited.iter().any(|other| is_subset(&keys, other)) {
-                visited.retain(|other| !is_subset(other, &keys));
-                visited.push(keys);
-                stack.push(next);
-            }
-        }
-    }
+    };
+    let state_count = search_states(start, |world| world.list_successors(&backups), visit_state);
     assert!(
         has_final_voters,
         "no execution commits the voters {:#b}",
@@ -471,6 +457,44 @@ fn explore_states(budget: Budget, revisions: Revisions) -> usize {
         "no execution has all {} proposals in flight",
         budget.proposal_count
     );
+    state_count
+}
+
+/// Returns the number of explored states.
+fn search_states(
+    start: World,
+    list_successors: impl Fn(&World) -> Vec<World>,
+    mut visit_state: impl FnMut(&World),
+) -> usize {
+    let is_subset = |a: &[u64], b: &[u64]| {
+        a.len() <= b.len() && a.iter().all(|key| b.binary_search(key).is_ok())
+    };
+    let mut message_sets = HashMap::<u64, Vec<Vec<u64>>>::new();
+    let mut state_count = 0;
+    let mut stack = vec![start];
+    while let Some(world) = stack.pop() {
+        let fingerprint = world.compute_fingerprint();
+        let mut successors = list_successors(&world);
+        // A step that only adds messages disables nothing, so it may come first.
+        let is_extension = |next: &World| {
+            next.messages.len() > world.messages.len() && next.compute_fingerprint() == fingerprint
+        };
+        if let Some(index) = successors.iter().position(is_extension) {
+            stack.push(successors.swap_remove(index));
+            continue;
+        }
+        state_count += 1;
+        visit_state(&world);
+        for next in successors {
+            let keys = Vec::from_iter(next.messages.keys().copied());
+            let visited = message_sets.entry(next.compute_fingerprint()).or_default();
+            if !visited.iter().any(|other| is_subset(&keys, other)) {
+                visited.retain(|other| !is_subset(other, &keys));
+                visited.push(keys);
+                stack.push(next);
+            }
+        }
+    }
     state_count
 }
 

@@ -3,11 +3,17 @@
 //! Every entry that this replica has ever confirmed is in the log of the leader that sent it, and every
 //! term in which it has voted is stored at the candidate. So the newest log and the highest term among
 //! all gateways cover its lost promises, provided that the other disks are intact.
+//!
+//! If the others have a leader and a quorum, the absent ones need not be awaited. The end of that leader's log in its
+//! first answer is a *fence*. An entry after it was created after this start, and is committed without this replica. The
+//! leader's log then has every entry that a lost confirmation can help to commit. And a candidate with a lost vote
+//! lacks that entry, so its quorum has a member that refuses it, or that has already raised the leader's term to its own.
 
 use crate::context::Context;
 use crate::message::{Body, Entry, Fetch, Status, Suffix};
 use crate::outline::{Marker, Position};
 use crate::storage::Storage;
+use crate::voters::filter_gateways;
 use nexbridge_types::{GatewaySet, Instant};
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -27,6 +33,8 @@ pub(crate) enum Step {
     Probing {
         nonce: u64,
         answers: BTreeMap<u8, Status>,
+        /// With its leader.
+        fence: Option<(u8, Position)>,
     },
     Copying {
         source: u8,
@@ -46,8 +54,16 @@ impl Step {
         Self::Probing {
             nonce: context.rng.random(),
             answers: BTreeMap::new(),
+            fence: None,
         }
     }
+}
+
+fn has_majority(answers: &BTreeMap<u8, Status>, context: &Context) -> bool {
+    filter_gateways(context.membership.gateways, |index| {
+        answers.contains_key(&index)
+    })
+    .is_majority_of(context.membership.gateways)
 }
 
 #[derive(Clone)]
@@ -104,15 +120,29 @@ impl Recovery {
         context: &mut Context,
         storage: &mut impl Storage,
     ) -> io::Result<()> {
-        let Step::Probing { nonce, .. } = self.step else {
+        let Step::Probing {
+            nonce,
+            fence,
+            ref answers,
+        } = self.step
+        else {
             self.restart_probing(now, context);
             return Ok(());
         };
         self.deadline = now + PROBE_PERIOD;
-        for peer in self.get_awaited_gateways(context).iterate_indexes() {
+        // With fewer answers, this replica's former machine could still resume. They would be no quorum either.
+        let may_use_fence = has_majority(answers, context);
+        let peers = if may_use_fence {
+            GatewaySet(context.membership.gateways.0 & !(1 << context.own_index))
+        } else {
+            self.get_awaited_gateways(context)
+        };
+        for peer in peers.iterate_indexes() {
             let probe = Body::Probe {
                 nonce,
                 new_incarnation: context.get_incarnation(context.own_index),
+                fence: (fence.filter(|(leader, _)| may_use_fence && *leader == peer))
+                    .map(|(_, position)| position),
             };
             context.send(peer, probe);
         }
@@ -135,14 +165,67 @@ impl Recovery {
         context: &mut Context,
         storage: &mut impl Storage,
     ) -> io::Result<()> {
-        let Step::Probing { nonce, answers } = &mut self.step else {
+        let Step::Probing {
+            nonce,
+            answers,
+            fence,
+        } = &mut self.step
+        else {
             return Ok(());
         };
         if status.is_answer_to(*nonce, context.membership) {
             context.store_incarnation(peer, status.sender_incarnation, storage)?;
+            if status.leader_commit_index.is_some()
+                && context.membership.contains_term(status.term)
+                && fence.is_none_or(|(_, position)| position.term < status.term)
+            {
+                *fence = Some((peer, status.last_position));
+            }
             answers.insert(peer, status);
         }
+        if self.get_awaited_gateways(context).0 != 0 {
+            return self.select_leaders_log(now, context, storage);
+        }
         self.select_newest_log(now, context, storage)
+    }
+
+    /// Does nothing until the leader has committed an entry after the fence.
+    fn select_leaders_log(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let Step::Probing {
+            answers,
+            fence: Some((leader, fence)),
+            ..
+        } = &self.step
+        else {
+            return Ok(());
+        };
+        let status = &answers[leader];
+        let known_bits = context.membership.gateways.0 | context.membership.retired.0;
+        if status.term != fence.term
+            || status.leader_commit_index <= Some(fence.index)
+            || status.voters.get_union().0 & !known_bits != 0
+            || !has_majority(answers, context)
+        {
+            return Ok(());
+        }
+        // An absent gateway may have begun a later incarnation than this disk knows.
+        (context.state.incarnations)
+            .retain(|index, _| *index == context.own_index || answers.contains_key(index));
+        storage.write_state(&context.state)?;
+        self.step = Step::Copying {
+            source: *leader,
+            fetch: Fetch {
+                target: status.last_position,
+                bound: context.state.outline.get_last_position(),
+            },
+            term: status.term.max(context.state.term),
+        };
+        self.continue_copying(now, context, storage)
     }
 
     fn select_newest_log(

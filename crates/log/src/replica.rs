@@ -270,13 +270,20 @@ impl Replica {
                 Body::Probe {
                     nonce,
                     new_incarnation,
+                    fence,
                 },
                 phase,
             ) => {
                 // A peer that probes has restarted, even if its link has not.
                 context.repair.busy_peers.0 &= !(1 << peer);
+                let mut leader_commit_index = None;
                 if let Phase::Running(consensus) = phase {
                     consensus.pipelines[usize::from(peer)] = Pipeline::default();
+                    if fence == Some(context.state.outline.get_last_position()) {
+                        consensus.append_empty_entry(now, context, storage)?;
+                    }
+                    leader_commit_index = (consensus.is_established_leader(context))
+                        .then(|| consensus.node.commit_index().get());
                 }
                 context.store_incarnation(peer, new_incarnation, storage)?;
                 let is_resuming = matches!(phase, Phase::Resuming(_));
@@ -289,6 +296,7 @@ impl Replica {
                     last_position: context.state.outline.get_last_position(),
                     voters: context.state.outline.get_voters(),
                     is_recovered: context.state.is_recovered,
+                    leader_commit_index,
                     sender_incarnation: own_incarnation.filter(|_| !is_resuming),
                     receiver_incarnation: context.get_incarnation(peer),
                 };

@@ -51,6 +51,7 @@ impl Resumption {
             let probe = Body::Probe {
                 nonce: self.nonce,
                 new_incarnation: None,
+                fence: None,
             };
             context.send(peer, probe);
         }

@@ -359,6 +359,25 @@ fn second_empty_disk_during_the_first_ones_copy_does_not_block_the_log() {
 }
 
 #[test]
+fn four_of_five_gateways_survive_a_reboot_and_an_empty_disk_of_each_in_turn() {
+    let mut cluster = Cluster::new(17, 5);
+    cluster.assert_progress();
+    cluster.replicas[4] = None;
+    for index in 0..4 {
+        cluster.restart(index);
+        cluster.assert_progress();
+        cluster.wipe(index);
+        cluster.assert_progress();
+    }
+    // The other two are no quorum.
+    (0..2).for_each(|index| cluster.restart(index));
+    cluster.run_for(1);
+    assert_eq!(cluster.run_for(60), 0);
+    cluster.start_replica(4, true);
+    cluster.assert_progress();
+}
+
+#[test]
 fn reboot_waits_for_a_lost_gateway_until_it_is_waived() {
     let mut cluster = Cluster::new(1, 3);
     cluster.assert_progress();
