@@ -172,11 +172,18 @@ impl Outline {
 
     pub(crate) fn to_raft_log(&self) -> noraft::Log {
         let mut entries = LogEntries::new(LogPosition::ZERO);
-        for index in 1..=self.last_index {
-            entries.push(
-                self.get_marker(index)
-                    .map_or(LogEntry::Command, Marker::to_raft_entry),
-            );
+        let markers = self
+            .markers
+            .iter()
+            .map(|(index, marker)| (*index, Some(*marker)));
+        for (index, marker) in markers.chain([(self.last_index + 1, None)]) {
+            // A year has tens of millions of them.
+            for _ in entries.len() as u64 + 1..index {
+                entries.push(LogEntry::Command);
+            }
+            if let Some(marker) = marker {
+                entries.push(marker.to_raft_entry());
+            }
         }
         noraft::Log::new(ClusterConfig::new(), entries)
     }
