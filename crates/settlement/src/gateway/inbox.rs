@@ -4,10 +4,10 @@ use super::book::ExclusionList;
 use super::claim::{Bundler, Claim, PeriodSums, Submission};
 use super::command::Item;
 use super::store::BundleId;
+use crate::codec::compute_encoded_length;
 use crate::transport::call::compute_retry_period;
 use crate::{
-    AcknowledgedReceipt, Certified, Commitment, GatewayKeys, Header, Receipt, ReceiptHash,
-    Sequence, encode,
+    AcknowledgedReceipt, Certified, Commitment, GatewayKeys, Header, Receipt, ReceiptHash, Sequence,
 };
 use nexbridge_types::signed::{Signable, SignedBytes, verify_signatures};
 use nexbridge_types::{Instant, Manifest, NodeId, Signed};
@@ -182,7 +182,7 @@ impl Inbox {
             ))
             && let Some(submission) = self.queue.pop_front()
         {
-            length += encode(&submission.item).len();
+            length += compute_encoded_length(&submission.item);
             bundler.push_submission(submission);
         }
         let (items, bundle) = bundler.finish();

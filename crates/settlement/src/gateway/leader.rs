@@ -7,6 +7,7 @@ use super::delivery::Delivery;
 use super::prices::{PriceList, verify_price_list};
 use super::store::Store;
 use super::tables::Cursor;
+use crate::codec::compute_encoded_length;
 use crate::{ClearingTimes, Header, Interval, Price, Schedule, encode};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -48,7 +49,7 @@ pub(super) struct Leader {
     /// The index of the last command other than `Items`. Each of those is built from the applied state,
     /// so the next one waits for it.
     pub control_index: u64,
-    /// Each with the length and the hash of its encoding.
+    /// Each with the length of its encoding, and a hash that identifies it.
     queue: VecDeque<(Item, usize, [u8; 32])>,
     /// The hashes of the items in `queue`. Gateways forward an item again while it is not in the log.
     queued_hashes: BTreeSet<[u8; 32]>,
@@ -76,10 +77,13 @@ impl Leader {
     }
 
     pub fn push_item(&mut self, item: Item) {
-        let bytes = encode(&item);
-        let hash = blake3::hash(&bytes).into();
+        let hash = match &item {
+            Item::Receipt(claim, _) => claim.receipt_hash,
+            item => blake3::hash(&encode(item)).into(),
+        };
         if self.queued_hashes.insert(hash) {
-            self.queue.push_back((item, bytes.len(), hash));
+            let length = compute_encoded_length(&item);
+            self.queue.push_back((item, length, hash));
         }
     }
 

@@ -6,7 +6,7 @@ use super::chain::{BodyLocation, ReceiptRow};
 use super::disk::{Disk, Presence};
 use super::file::{FileKind, FileName, FileWriter};
 use super::segment::{
-    Finding, IndexEntry, Segment, compute_index_length, encode_record_header, search_entries,
+    Finding, IndexEntry, Segment, append_record_header, compute_index_length, search_entries,
 };
 use super::state::State;
 use super::{Database, Unavailable};
@@ -85,10 +85,10 @@ impl PendingCheckpoint {
                     offset,
                 });
                 rows.push(*row);
-                let (header, length) = (encode_record_header(row), row.body.get_length());
-                identity.extend(&header);
+                let length = row.body.get_length();
+                offset += append_record_header(row, &mut identity);
                 identity = postcard::to_extend(&row.body, identity).expect("a Vec grows");
-                offset += header.len() as u64;
+
                 row.body = BodyLocation::Segment {
                     index,
                     offset,
@@ -238,7 +238,7 @@ impl<D: Disk> Database<D> {
                 Some(index) => {
                     let row = &checkpoint.rows[index];
                     let body = self.read_body_bytes(row.body)?;
-                    writer.buffer.extend(encode_record_header(row));
+                    append_record_header(row, &mut writer.buffer);
                     writer.buffer.extend(body);
                 }
             }

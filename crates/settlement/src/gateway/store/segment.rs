@@ -7,7 +7,7 @@
 use super::chain::{BodyLocation, DecisionCounts, DecisionId, ReceiptRow};
 use super::disk::Disk;
 use super::file::{FileKind, FileName};
-use crate::{Acknowledgement, Sequence, encode};
+use crate::{Acknowledgement, Sequence};
 use nexbridge_types::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -75,11 +75,13 @@ pub(super) fn compute_index_length(receipt_count: u64) -> u64 {
     receipt_count * ENTRY_LENGTH
 }
 
-pub(super) fn encode_record_header(row: &ReceiptRow) -> Vec<u8> {
+/// Returns the header's length.
+pub(super) fn append_record_header(row: &ReceiptRow, bytes: &mut Vec<u8>) -> u64 {
     let header: RecordHeader = (row.acknowledgement, row.decision, row.body.get_length());
-    let bytes = encode(&header);
-    assert!(bytes.len() as u64 <= MAX_RECORD_HEADER_LENGTH);
-    bytes
+    let mut buffer = [0; MAX_RECORD_HEADER_LENGTH as usize];
+    let encoded = postcard::to_slice(&header, &mut buffer).expect("a record header fits");
+    bytes.extend_from_slice(encoded);
+    encoded.len() as u64
 }
 
 /// `entries` are consecutive, and include both neighbors of `key` if it is absent. `read_row` takes an index into them.
