@@ -43,8 +43,11 @@ const PRAGMAS: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA cache_size = -16384;";
+/// Each command is in the first, and also in the second while no other gateway has it.
+const ENTRY_TABLES: [&str; 2] = ["entries", "entry_copies"];
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS entries (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS entry_copies (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS state_copy (id INTEGER PRIMARY KEY, content BLOB NOT NULL);";
 
 /// Corruption becomes [`io::ErrorKind::InvalidData`].
@@ -108,6 +111,8 @@ pub(super) struct DiskStore {
     uncommitted_state: Option<Vec<u8>>,
     /// Whether that transaction may name a new bundle.
     has_uncommitted_command: bool,
+    /// Whether another gateway can replace a damaged command, without which a start cannot restore the state.
+    pub has_peers: bool,
 }
 
 impl DiskStore {
@@ -138,6 +143,7 @@ impl DiskStore {
             is_current: false,
             uncommitted_state: None,
             has_uncommitted_command: false,
+            has_peers: true,
         };
         File::open(directory)?.sync_all()?;
         File::open(nexbridge_fleet::files::get_parent_directory(directory))?.sync_all()?;
@@ -203,12 +209,14 @@ impl DiskStore {
     fn replace_snapshot(&mut self, snapshot: Snapshot, last_index: u64) -> io::Result<()> {
         self.write_row_with_copy(SNAPSHOT_KEY, SNAPSHOT_COPY_ID, &encode(&snapshot))?;
         self.snapshot = Some(snapshot);
-        let statement = "DELETE FROM entries WHERE log_index <= ?1";
-        (self
-            .connection
-            .execute(statement, [last_index.cast_signed()])
-            .map(drop))
-        .map_err(convert_error)
+        for table in ENTRY_TABLES {
+            let statement = format!("DELETE FROM {table} WHERE log_index <= ?1");
+            (self
+                .connection
+                .execute(&statement, [last_index.cast_signed()]))
+            .map_err(convert_error)?;
+        }
+        Ok(())
     }
 
     fn begin_transaction(&mut self) -> io::Result<&Connection> {
@@ -241,16 +249,23 @@ impl Storage for DiskStore {
     }
 
     fn read_command(&self, index: u64) -> io::Result<Vec<u8>> {
-        let content = (self.connection)
-            .prepare_cached("SELECT content FROM entries WHERE log_index = ?1")
-            .and_then(|mut statement| statement.query_row([index.cast_signed()], |row| row.get(0)))
-            .optional()
-            .map_err(convert_error)?;
+        for table in ENTRY_TABLES {
+            let content = (self.connection)
+                .prepare_cached(&format!("SELECT content FROM {table} WHERE log_index = ?1"))
+                .and_then(|mut statement| {
+                    statement.query_row([index.cast_signed()], |row| row.get(0))
+                })
+                .optional()
+                .map_err(convert_error)?;
+            if let Some(command) = content.and_then(|content| verify_command(index, content).ok()) {
+                return Ok(command);
+            }
+        }
         let damage = DamagedCommand {
             index,
             file_indexes: index..index + 1,
         };
-        Ok((content.and_then(|content| verify_command(index, content).ok())).ok_or(damage)?)
+        Err(damage.into())
     }
 
     fn get_snapshot(&self) -> Option<&Snapshot> {
@@ -264,11 +279,25 @@ impl Storage for DiskStore {
 
     fn write_command(&mut self, index: u64, command: &[u8]) -> io::Result<()> {
         self.has_uncommitted_command = true;
-        let row = (index.cast_signed(), append_checksum(index, command));
-        self.begin_transaction()?
-            .prepare_cached("INSERT OR REPLACE INTO entries VALUES (?1, ?2)")
-            .and_then(|mut statement| statement.execute(row).map(drop))
-            .map_err(convert_error)
+        let (key, content) = (index.cast_signed(), append_checksum(index, command));
+        let has_peers = self.has_peers;
+        let connection = self.begin_transaction()?;
+        let write_command = || {
+            connection
+                .prepare_cached("INSERT OR REPLACE INTO entries VALUES (?1, ?2)")?
+                .execute((key, &content))?;
+            if has_peers {
+                // It may be that of an entry that this one replaces.
+                connection
+                    .prepare_cached("DELETE FROM entry_copies WHERE log_index = ?1")?
+                    .execute([key])
+            } else {
+                connection
+                    .prepare_cached("INSERT OR REPLACE INTO entry_copies VALUES (?1, ?2)")?
+                    .execute((key, &content))
+            }
+        };
+        write_command().map(drop).map_err(convert_error)
     }
 }
 

@@ -259,6 +259,8 @@ impl Worker {
                 manifest = newest_manifest;
                 pool.set_manifest(read_clock(), manifest.clone())?;
             }
+            pool.get_store_mut().has_peers =
+                manifest.parameters.gateways.iterate_indexes().count() > 1;
             pool.set_published_revision(self.manifests.get_log_revision());
             let mut jobs = Vec::new();
             let mut outcome = Ok(());

@@ -6,8 +6,8 @@ use super::super::rows::read_value;
 use super::archive::ARCHIVE_DIRECTORY;
 use super::files::{SEGMENT_DIRECTORY, remove_file_if_present, remove_files};
 use super::{
-    DATABASE_NAME, DiskStore, SNAPSHOT_COPY_ID, SNAPSHOT_KEY, STATE_COPY_ID, STATE_KEY,
-    convert_error,
+    DATABASE_NAME, DiskStore, ENTRY_TABLES, SNAPSHOT_COPY_ID, SNAPSHOT_KEY, STATE_COPY_ID,
+    STATE_KEY, convert_error,
 };
 use nexbridge_log::{DurableState, Snapshot, Storage};
 use nexbridge_settlement::decode;
@@ -160,7 +160,9 @@ pub(super) fn copy_log(source: &Connection, store: &mut DiskStore) -> io::Result
         store.write_snapshot(snapshot)?;
     }
     for index in first_index..=state.get_outline().get_last_position().index {
-        if let Some(command) = find_command(source, "entries", index) {
+        if let Some(command) =
+            (ENTRY_TABLES.iter()).find_map(|table| find_command(source, table, index))
+        {
             store.write_command(index, &command)?;
         }
         if index % COMMIT_ENTRY_COUNT == 0 {

@@ -155,6 +155,22 @@ fn salvaged_store_keeps_the_snapshot_and_the_intact_commands_and_no_row() {
 }
 
 #[test]
+fn only_gateway_reads_a_damaged_command_from_its_copy_but_never_a_replaced_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = DiskStore::open(directory.path()).unwrap();
+    store.has_peers = false;
+    (1..=2).for_each(|index| store.write_command(index, b"old").unwrap());
+    store.has_peers = true;
+    store.write_command(2, b"new").unwrap();
+    (store
+        .connection
+        .execute_batch("UPDATE entries SET content = zeroblob(11)"))
+    .unwrap();
+    assert_eq!(store.read_command(1).unwrap(), b"old");
+    assert!(find_damage(&store, 2).is_some());
+}
+
+#[test]
 fn store_maps_no_shared_memory_file() {
     let directory = tempfile::tempdir().unwrap();
     let _store = fill_store(directory.path());
@@ -477,8 +493,8 @@ fn lowered_cell_count_of_a_page_is_detected() {
     drop(store);
     let path = directory.path().join("pool.sqlite");
     let mut content = fs::read(&path).unwrap();
-    // `pool_rows` is the fourth page, and its count ends at offset 4. It includes the state's row.
-    assert_eq!(std::mem::replace(&mut content[3 * 4096 + 4], 3), 4);
+    // `pool_rows` is the fifth page, and its count ends at offset 4. It includes the state's row.
+    assert_eq!(std::mem::replace(&mut content[4 * 4096 + 4], 3), 4);
     fs::write(&path, content).unwrap();
     let row = DiskStore::open(directory.path()).and_then(|store| store.read_row(&[3]));
     assert!(!matches!(row, Ok(None)), "a row has vanished");
@@ -503,7 +519,7 @@ fn flipped_bit_in_a_page_header_changes_no_result() {
     let intact = fs::read(&path).unwrap();
     let mut error_count = 0;
     // The header and the first cell pointers of each page of `pool_rows`.
-    for page_offset in (3 * 4096..intact.len()).step_by(4096) {
+    for page_offset in (4 * 4096..intact.len()).step_by(4096) {
         for bit_index in 0..16 * 8 {
             let mut content = intact.clone();
             content[page_offset + bit_index / 8] ^= 1 << (bit_index % 8);
