@@ -5,10 +5,10 @@ use nexbridge_api::quantity::format_time;
 use nexbridge_api::settlement::SettlementState;
 use nexbridge_client::{ClientOptions, GatewayClient};
 use nexbridge_fleet::host::HostPlan;
-use nexbridge_settlement::{Acknowledgement, Schedule};
+use nexbridge_settlement::{Acknowledgement, Price, Schedule, encode};
 use nexbridge_types::NodeId;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 const SITE_COUNT: u32 = 4;
@@ -142,6 +142,67 @@ fn receipts_survive_an_old_an_empty_and_a_corrupt_gateway_disk() {
     wait_for_state(&fleet, &[1], SettlementState::Recovering);
     fleet.run("fleet waive g2");
     extend_history(&fleet, 1, &mut history);
+}
+
+/// Returns the files of `directory` whose names contain `part`.
+fn list_files(directory: &Path, part: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let entries = entries.filter(|entry| entry.file_name().to_string_lossy().contains(part));
+    entries.map(|entry| entry.path()).collect()
+}
+
+#[test]
+fn truncated_segments_and_a_flipped_price_are_repaired_and_reach_no_other_gateway() {
+    const PRICE: Price = Price(123_456);
+    let fleet = TestFleet::create(SITE_COUNT, "--settlement-interval 6 --period-intervals 1");
+    fleet.run("fleet up");
+    wait_for_state(&fleet, &[0], SettlementState::Running);
+    fleet.run("prices set 0.123456");
+    let mut history = Vec::new();
+    let list_archive = |name| {
+        list_files(
+            &fleet.get_path(&format!("fleet/data/{name}/settlement/archive")),
+            ".segment",
+        )
+    };
+    while list_archive("g2").is_empty() {
+        extend_history(&fleet, 2, &mut history);
+    }
+    let segment_path = list_archive("g2").remove(0);
+    let segment = fs::read(&segment_path).unwrap();
+    change_disks(&fleet, &["g2"], |path| {
+        fs::write(&segment_path, &segment[..segment.len() / 2]).unwrap();
+
+        for state_path in list_files(&path.join("settlement/segments"), ".state") {
+            let (mut content, price) = (fs::read(&state_path).unwrap(), encode(&PRICE));
+            let offset = content
+                .windows(price.len())
+                .position(|bytes| bytes == price);
+            content[offset.unwrap() + price.len() - 1] ^= 0x40;
+            fs::write(state_path, content).unwrap();
+        }
+    });
+    extend_history(&fleet, 2, &mut history);
+
+    // Afterward every copy descends from that of g2.
+    for (index, name) in [(0, "g0"), (1, "g1")] {
+        change_disks(&fleet, &[name], remove_directory);
+        extend_history(&fleet, index, &mut history);
+    }
+    wait_until("g2 has repaired its segment", || {
+        fs::read(&segment_path).unwrap() == segment
+    });
+    for index in 0..3 {
+        let headers = fleet.create_client([index]).fetch_headers(0).unwrap();
+        let prices = headers
+            .iter()
+            .map(|header| header.energy_price_micros_per_kwh);
+        let prices = Vec::from_iter(prices.skip_while(|price| *price != PRICE.0));
+        assert!(
+            prices.len() > 3 && prices.iter().all(|price| *price == PRICE.0),
+            "{prices:?}"
+        );
+    }
 }
 
 #[test]
