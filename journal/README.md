@@ -80,6 +80,8 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Receipts travel to the nearest gateway, and each gateway signs each decision](receipt-transport.md)
 - [A Raft log that distrusts its own disk](gateway-log.md)
 - [The gateways' store under a burst of receipts](gateway-store.md)
+- [Receipts in segments, claims in the log, and snapshots](receipt-segments.md)
+- [Four answers of five gateways](four-of-five.md)
 - [Bulk links for settlement's traffic between gateways](bulk-links.md)
 - [One signature per batch of acknowledgements, and one rule for signatures](batch-certificates.md)
 - [Inlets and backlog notices](inlets.md)

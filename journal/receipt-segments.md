@@ -1,0 +1,73 @@
+# Receipts in segments, claims in the log, and snapshots
+
+## Problem
+
+Every receipt passed through Raft and about ten rows of SQLite. After [the first changes](gateway-store.md), the pool's thread still took
+85 µs per receipt, and 100,000 sites on the rig saved after 42 s. The leader sent 1.2 kB per site to each follower. The log was never compacted, so an emptied
+gateway replayed all of it before it voted: 826 s for 1.17 million receipts, which is 5 to 7 hours for a month of 4,000 sites.
+The rows' B-tree made a receipt 1.5 times dearer at that size.
+
+## Design
+
+| Part | Choice | Instead of |
+|---|---|---|
+| Bodies | The receiving gateway sends them to all others in a bundle, named by its hash. A follower **delays** an `Append` until it has the bundles | Waiting for a majority to confirm the bundle before the claim is proposed. That costs a round trip, and has a race: the confirming gateway is emptied and recovers before the claim is in any log. To Raft, a delay is nothing new, so its model check still applies |
+| Claims | About 340 bytes, with whole commitments | Tags of 8 bytes, which would make 140. Without a secret key, two sites find a collision in 2^32 steps and match different amounts. A key has to survive rebuilds and changes of the gateways |
+| Period sums | The verifying gateway adds the receipt to the sum that it expects, and the claim has both values | 18 µs of curve arithmetic at every gateway, for which the pool's thread waited |
+| Snapshots | The outline of terms and voters stays whole. A replica sends its snapshot only instead of a command that it cannot read | Compaction in `noraft`. Recovery, repair and replication would each have needed a case for it; now one field of a suffix serves all three |
+| Checkpoints | A rule of the state machine, so every gateway writes the same bytes | A command of the leader. A migrated log has none, and its replay would hold a month in memory |
+| History | A second, sorted copy of the bodies at each checkpoint. The bundles are then deleted | Keeping the bundles' files for good. They differ between gateways, so backfill and repair would go receipt by receipt, with an index that grows. Equal files need one transfer of verified pages for backfill, repair and snapshots |
+| Lookup | A binary search over the segments by two counters per site that only grow | A B-tree, which is what made age expensive. Back pointers fail for a restoration, which adds receipts from the newest to the oldest |
+| Newest receipts | Each segment repeats those of the sites without a new one | Putting them in the snapshot, which doubles the writes at 100,000 sites |
+| Signatures | Stay in each gateway's SQLite, by log index | In the segments, which would then differ |
+
+The state is a map of rows and one short chain per site. A new kind of state is a new `Table`, and is in the snapshot without further code.
+
+The migration rewrites each old entry as claims and a bundle, at the same position, and the normal replay writes the segments. The old
+signatures verify afterward, which shows that the new state machine derives the same acknowledgements.
+
+Two results of a rebuilt log are no longer exact functions of all history. Restored matches are kept only while the peer can still file their interval.
+And if a site has reported a receipt and then files that sequence anew, its neighbor may wait for the site's next report where it formerly did not.
+
+## Roofline
+
+Per receipt of the fleet, on the pool's thread, from the costs of the parts at about 2 GB/s for hashes and copies and 100 ns per cache miss:
+
+| Work | µs |
+|---|---|
+| A third of the requests and replies: decode, hash, certificate | 2 |
+| Bundle: hash, copy, write | 2 |
+| Claim: encode, store, read, decode | 2 |
+| Apply and match: about 25 cache misses | 3 |
+| Leaf and batch | 1 |
+| Checkpoint, after the deadline | 3 |
+| **Sum** | **13** |
+
+RESULTS
+
+## What failed
+
+- The first segments held two receipts per site: the previous newest one was repeated even if the site had a new one. A test that damaged the older
+  segment still found the receipt.
+- Missing bundles were requested in the order of their hashes. That made the traffic's sizes depend on the receipts' content, which the privacy test
+  of side channels refuses, and let the oldest delayed message wait longest.
+- The model check's start depended on the hashes of its messages. One more field left a replica recovering in the initial state, and five checks failed.
+- Each reply rebuilt the Merkle tree of its batch, at 63 hashes. A cache of the trees removed that.
+- With one gateway, the first version could not start after a flipped bit in an entry since the snapshot. Such a gateway now stores each entry twice,
+  as every gateway stores its state.
+
+## Evidence
+
+The model check starts from a log that two replicas have compacted, with a bad disk, a proposal and a further snapshot, an election, or a restart.
+It checks that every command is on the disk or under a snapshot of a committed entry. Half of the random schedules take snapshots and discard
+messages. The bundles are outside the model: `tests/gateway/segments.rs` loses them, and damages bundles, segments and commands.
+
+## Open
+
+- The leaves and signatures of the batches, about 40 bytes per receipt, stay in `pool.sqlite`: 1.4 GB a month for 4,000 sites. They are appended, so they slow
+  nothing, but `gateway backup` must copy that file between two bursts. One database per period would bound it.
+- An emptied gateway fetches no signatures. It asks for them per receipt, so it serves old receipts only while a majority runs.
+- A bundle or a newest segment that is damaged at every gateway stops the checkpoints, and the state then grows by 250 bytes per receipt.
+- A checkpoint plans its segment and encodes the state in one step. That grows with the sites, and would exceed the election timeout near 1,000,000.
+- The snapshot has every header, about 14 MB a year.
+- A restart replays the entries since the snapshot, and reads all bundles.
