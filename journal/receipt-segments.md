@@ -43,7 +43,33 @@ Per receipt of the fleet, on the pool's thread, from the costs of the parts at a
 | Checkpoint, after the deadline | 3 |
 | **Sum** | **13** |
 
-RESULTS
+Measured, it is **37 to 42 µs** at a follower and 48 to 53 µs at the leader, against 85 µs before. That is three times the roofline. The three gateways, the rig
+and the emulator shared 5 cores and their caches. The profile is flat: applying 14%, the checkpoint 15%, the sites' requests 11%, proposing 9%, SQLite 7%,
+and across all of them the allocator 20%. For 100,000 sites it is about 4 s of the 6.3 s in which they file, since the checkpoint follows the deadline.
+
+## Results
+
+The rig on 5 cores, one run each. The second row includes the batch certificates, whose gain was not separated, and precedes the inlets and the cache of trees.
+
+| 100,000 sites | Median save (s) | Slowest (s) | CPU per gateway (s) | Of that, the pool's thread |
+|---|---|---|---|---|
+| Before | 30.9 | 42.2 | 25 to 29 | 8.5 |
+| After | 24.4 | 28.2, with 91% of the links matched | 13 to 17 | 6.1 to 8.1 |
+
+Both runs were limited by the cores. With 40,000 real sites and a host per gateway, the pool's thread used 3 s. The median save took 14.7 s, the 99th percentile
+16.8 s and the slowest 21.9 s, and 99.3% of the links matched. The sites' hosts were the limit there.
+
+`nexbridge-load --sites 4000 --interval 1 --age 2000000`, one run on a memory disk. Each row is 200,000 receipts, and the figures are those of g0, a follower:
+
+| Stored receipts | CPU per receipt (µs) | Of that, the pool's thread | Emptied gateway: `running` | Has all files |
+|---|---|---|---|---|
+| 0 to 0.2 million, with the start | 149 | 49 | 11.6 s | 19.5 s |
+| 0.26 to 0.46 million | 122 | 42 | | |
+| 0.86 to 1.06 million | 122 | 42 | | |
+| 1.86 to 2.06 million | 112 | 37 | 21.7 s | 340 s |
+
+The sites kept filing 4,000 receipts a second during both recoveries, and the second had fewer cores. What an emptied gateway needs before it votes is one
+state, one segment and the entries since, whatever the age. A month has 35 million receipts, which was not run.
 
 ## What failed
 
@@ -64,10 +90,11 @@ messages. The bundles are outside the model: `tests/gateway/segments.rs` loses t
 
 ## Open
 
-- The leaves and signatures of the batches, about 40 bytes per receipt, stay in `pool.sqlite`: 1.4 GB a month for 4,000 sites. They are appended, so they slow
+- The leaves and signatures of the batches, about 85 bytes per receipt, stay in `pool.sqlite`: 3 GB a month for 4,000 sites. They are appended, so they slow
   nothing, but `gateway backup` must copy that file between two bursts. One database per period would bound it.
 - An emptied gateway fetches no signatures. It asks for them per receipt, so it serves old receipts only while a majority runs.
 - A bundle or a newest segment that is damaged at every gateway stops the checkpoints, and the state then grows by 250 bytes per receipt.
 - A checkpoint plans its segment and encodes the state in one step. That grows with the sites, and would exceed the election timeout near 1,000,000.
 - The snapshot has every header, about 14 MB a year.
+- The backfill has 2 MiB in flight, because the log's messages queue behind it. That gave 7 MB/s at 2% loss, or 1.5 hours for a month of 4,000 sites.
 - A restart replays the entries since the snapshot, and reads all bundles.
