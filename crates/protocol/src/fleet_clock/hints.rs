@@ -85,21 +85,31 @@ impl Hints {
         (gateway_value, site_values)
     }
 
-    fn split_established_times(&self, now: Instant) -> (Option<MeshTime>, Vec<MeshTime>) {
+    fn split_established_times(
+        &self,
+        now: Instant,
+        min_time: MeshTime,
+    ) -> (Option<MeshTime>, Vec<MeshTime>) {
         self.split_values(now, |hint| {
-            Some(hint.carried?.time).filter(|time| time.is_established())
+            Some(hint.carried?.time).filter(|time| time.is_established() && *time >= min_time)
         })
     }
 
     /// Returns the latest established time that a gateway or a majority of the `site_count` sites has reached.
     pub fn find_majority_time(&self, now: Instant, site_count: usize) -> Option<MeshTime> {
-        let (gateway_time, site_times) = self.split_established_times(now);
+        let (gateway_time, site_times) = self.split_established_times(now, MeshTime(0));
         gateway_time.max(site_times.into_iter().nth_back(site_count / 2))
     }
 
-    /// Returns an established time that another gateway carries, or else the median of those of the sites.
-    pub fn find_continued_time(&self, now: Instant, site_count: usize) -> Option<MeshTime> {
-        let (gateway_time, site_times) = self.split_established_times(now);
+    /// Returns an established time that another gateway carries, or else the median of those of the sites. None
+    /// before `min_time` counts.
+    pub fn find_continued_time(
+        &self,
+        now: Instant,
+        min_time: MeshTime,
+        site_count: usize,
+    ) -> Option<MeshTime> {
+        let (gateway_time, site_times) = self.split_established_times(now, min_time);
         let site_time = find_lower_median(site_times);
         gateway_time.or(site_time.filter(|_| self.is_poll_complete(now, site_count)))
     }

@@ -75,7 +75,6 @@ pub enum Recency {
 #[derive(Clone, Copy, Default)]
 pub struct Attendance {
     pub has_gateway_majority: bool,
-    pub has_site: bool,
     pub has_most_sites: bool,
 }
 
@@ -261,9 +260,12 @@ impl FleetClock {
             // Nodes ignore a gateway whose time is behind theirs.
             Some(own) if own.is_established() => (self.hints.find_majority_time(now, site_count))
                 .filter(|time| time.0 > own.0 + MIN_STEP_MS),
-            _ => (self.hints.find_continued_time(now, site_count))
-                .filter(|time| time.0.saturating_add(MIN_STEP_MS) >= min_time.0)
-                .or_else(|| self.start_era(now, min_time, site_count, attendance, rng)),
+            _ => (self.hints.find_continued_time(
+                now,
+                MeshTime(min_time.0.saturating_sub(MIN_STEP_MS)),
+                site_count,
+            ))
+            .or_else(|| self.start_era(now, min_time, site_count, attendance, rng)),
         };
         let time = new_time.or(own).unwrap_or_else(|| {
             let origin = MeshTime::from_era(MeshTime::PROVISIONAL_ERA).0 + FIRST_ERA_AGE_MS;
@@ -292,7 +294,7 @@ impl FleetClock {
         let is_first = last_era <= MeshTime::PROVISIONAL_ERA;
         if !attendance.has_gateway_majority
             || !self.hints.is_poll_complete(now, site_count)
-            || !(attendance.has_site || is_first)
+            || !(self.hints.count_sites(now) > 0 || is_first)
         {
             return None;
         }

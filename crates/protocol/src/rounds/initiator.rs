@@ -126,7 +126,6 @@ impl Rounds {
             .filter(|lease| now < lease.get_end() && lease.initiator.is_gateway());
         let attendance = lease.map_or_else(Attendance::default, |lease| Attendance {
             has_gateway_majority: lease.gateways.is_majority_of(parameters.gateways),
-            has_site: lease.get_site_count() > 0,
             has_most_sites: lease.counts_most_sites(parameters),
         });
         let confirmed_rank = context.command.flood.ranks.state.confirmed_rank;

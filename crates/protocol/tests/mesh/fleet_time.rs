@@ -138,6 +138,31 @@ fn gateways_that_reboot_continue_the_mesh_time_of_the_sites() {
     }
 }
 
+/// Sites 0 and 1 have missed the gateway's last era. Site 2, its only other neighbor, carries that or is down.
+#[test]
+fn rebooted_gateway_finds_a_time_although_most_of_its_sites_carry_an_outdated_era() {
+    for is_carrier_down in [false, true] {
+        let mut network = start_ring(6, 1);
+        network.partition(&[0, 1]);
+        reboot_hosts(&mut network, 2..7);
+        network.run_for(10.0);
+        let time = get_mesh_time(&network, 6);
+        assert!(time.get_era() > get_mesh_time(&network, 0).get_era());
+        network.hosts[2].is_paused = is_carrier_down;
+        network.hosts[6].is_paused = true;
+        network.blocked.clear();
+        network.run_for(3.0);
+        reboot_hosts(&mut network, [6]);
+        network.run_for(8.0);
+        assert!(
+            [0, 4, 6]
+                .iter()
+                .all(|index| get_mesh_time(&network, *index) > time)
+        );
+        assert!(network.hosts[6].observer.round.unwrap().holds_command);
+    }
+}
+
 #[test]
 fn minority_that_reboots_starts_no_era_and_takes_that_of_the_fleet() {
     let mut network = start_ring(8, 3);
