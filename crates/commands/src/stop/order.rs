@@ -3,7 +3,7 @@
 use super::limit::{LimitOrder, LimitRelease};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
-use nexbridge_types::{Encoded, FleetTime};
+use nexbridge_types::{Encoded, FleetTime, MeshTime};
 use serde::{Deserialize, Serialize};
 
 /// A release names at most this many stops. A stopped gateway that holds so many refuses further ones.
@@ -114,6 +114,15 @@ impl Order {
             Self::Stop(stop) => Some(stop.sequence),
             Self::Release(release) => Some(release.sequence),
             Self::Limit(_) | Self::LimitRelease(_) => None,
+        }
+    }
+
+    /// For a release of stops. A dated one precedes every mesh time, even if its client counted nanoseconds.
+    pub fn get_rank(&self) -> Option<u64> {
+        let max_dated_rank = MeshTime::from_era(MeshTime::PROVISIONAL_ERA).to_rank();
+        match self {
+            Self::Stop(release) => Some(release.sequence.min(max_dated_rank)),
+            _ => self.get_sequence(),
         }
     }
 

@@ -60,11 +60,11 @@ impl StopSummary {
         }
         stops.sort_by_key(|stop| stop.accepted_at);
         let releases = register.iterate_valid_releases().map(|entry| &entry.order);
-        let release = (releases.filter(|order| order.get_sequence().is_some()))
-            .max_by_key(|order| order.get_sequence());
+        let release = (releases.filter(|order| order.get_rank().is_some()))
+            .max_by_key(|order| order.get_rank());
         Self {
             state: StopState {
-                sequence: release.and_then(|order| order.get_sequence()).unwrap_or(0),
+                sequence: release.and_then(|order| order.get_rank()).unwrap_or(0),
                 is_stopped: stops.iter().any(|stop| !stop.is_released),
             },
             stops,

@@ -202,3 +202,14 @@ fn stop_whose_date_release_0_3_0_has_yet_to_correct_outlasts_an_older_release() 
         mesh.assert_stopped(undated_stop.is_some());
     }
 }
+
+#[test]
+fn dated_release_in_nanoseconds_hides_the_rank_of_no_later_one() {
+    let entry = decode_dated_entries(FILES[1]).unwrap().remove(0).0;
+    let release = StopOrder {
+        sequence: 1_800_000_000_000_000_000,
+        ..entry.order.get_dated_release().unwrap().clone()
+    };
+    let rank = super::super::order::Order::Stop(nexbridge_types::Encoded::new(release)).get_rank();
+    assert!(!nexbridge_types::MeshTime::from_rank(rank.unwrap()).is_established());
+}
