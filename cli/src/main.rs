@@ -8,6 +8,7 @@ extern crate nexbridged;
 mod battery;
 mod demo;
 mod fleet;
+mod hand_back;
 mod history;
 mod limit;
 mod mesh;
@@ -39,6 +40,8 @@ enum Command {
     Battery(battery::Arguments),
     /// Command the fleet's power
     Setpoint(setpoint::Arguments),
+    /// Let the IEC 104 station command the power again after a manual setpoint
+    HandBack(nexbridged::gateway::OperatorArguments),
     /// Idle every battery and refuse setpoints, until --release
     Stop(stop::Arguments),
     /// Cap the power that sites move into each other
@@ -63,6 +66,7 @@ fn main() -> ExitCode {
         Command::Daemon(command) => command.run(),
         Command::Battery(arguments) => battery::run(arguments),
         Command::Setpoint(arguments) => setpoint::run(arguments),
+        Command::HandBack(arguments) => hand_back::run(arguments),
         Command::Stop(arguments) => stop::run(arguments),
         Command::Limit(arguments) => limit::run(arguments),
         Command::Prices(arguments) => prices::run(arguments),

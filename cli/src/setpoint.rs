@@ -21,6 +21,9 @@ const MAX_LINE_LENGTH: u64 = 256;
 const MIN_COMMAND_INTERVAL: Duration = Duration::from_millis(50);
 const QUEUE_LENGTH: usize = 256;
 
+/// How long a command waits for the status to show what the next announcement puts into effect.
+pub const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Such as 180MW to discharge or -40MW to charge; `-` follows standard input, one value a line

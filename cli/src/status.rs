@@ -4,7 +4,8 @@ use crate::limit::describe_terms;
 use anyhow::Result;
 use nexbridge_api::quantity::{format_quantity, format_time};
 use nexbridge_api::{
-    BalancingState, OutageCause, OutageList, SettlementProgress, Severity, Status, get_variant_name,
+    BalancingState, Control, OutageCause, OutageList, SettlementProgress, Severity, Status,
+    get_variant_name,
 };
 use nexbridge_gateway::view::NEVER_MS;
 use nexbridged::gateway::ConnectionArguments;
@@ -122,8 +123,13 @@ fn format_status(status: &Status) -> Vec<String> {
             status.unbalanced_site_count.unwrap_or(0)
         )),
     };
+    let control = match status.control {
+        Control::Remote => "remote",
+        Control::Manual => "manual; an IEC 104 station is locked out until `nexbridge hand-back`",
+    };
     let rows = [
         ("Commanded", Some(commanded)),
+        ("Control", Some(control.into())),
         ("Delivered", format_power(status.delivered_w)),
         ("Shortfall", format_power(status.shortfall_w)),
         ("Circulating", format_power(status.circulating_w)),

@@ -74,7 +74,10 @@ class HttpClient:
             **fields,
         }
 
-    def sign_setpoint(self, power_w: int, lifetime_ms: int) -> dict[str, object]:
+    def sign_setpoint(
+        self, power_w: int, lifetime_ms: int, is_remote: bool = False
+    ) -> dict[str, object]:
+        """With `is_remote`, it does not lock the station out."""
         fields = {
             "issued_at_ms": time.time_ns() // 10**6,
             "lifetime_ms": lifetime_ms,
@@ -85,6 +88,9 @@ class HttpClient:
             + b"".join(map(encode_varint, fields.values()))
             + self.public_key
         )
+        if is_remote:
+            fields["is_remote"] = True
+            payload += b"\1"
         return self.sign_body("setpoint v1", payload, power_w=power_w, **fields)
 
     def sign_stop(self) -> dict[str, object]:

@@ -70,7 +70,8 @@ class ControlRoom:
                     station.send_setpoint(power_w)
                 else:
                     self.post_command(
-                        "/v1/setpoints", self.client.sign_setpoint(power_w, 15_000)
+                        "/v1/setpoints",
+                        self.client.sign_setpoint(power_w, 15_000, is_remote=True),
                     )
             self.log.sleep_until(time_s + 11)
             self.post_invalid_setpoints(superseded)

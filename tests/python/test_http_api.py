@@ -163,6 +163,10 @@ def test_independently_signed_commands_are_delivered(tmp_path: Path) -> None:
         fleet.run_command("fleet set-time")
         assert abs(fleet.fetch_status()["clocks"]["agreed_error_ms"]) < 1000
         assert fleet.fetch_status()["commanded_w"] == power_w
+        wait_until(
+            "the events list a step",
+            lambda: b"fleet_time_changed" in fleet.fetch_path("/v1/events/history"),
+        )
         fleet_id, ends_at_ms = status["fleet_id"], status["fleet_time_ms"] + 3_600_000
         fleet.fetch_path(
             "/v1/limits", sign_limit(key, fleet_id, 1, 200_000, ends_at_ms)

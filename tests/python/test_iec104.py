@@ -26,7 +26,7 @@ DELIVERED, AVAILABLE_DISCHARGE, AVAILABLE_CHARGE, COMMANDED, SHORTFALL, UNREACHA
 )
 CIRCULATING, DISCHARGE_15_MIN, OUTCOME = 107, 108, 112
 MIN_AGE, MAX_AGE = 113, 114
-HOLDS_COMMAND, IS_STOPPED = 201, 202
+HOLDS_COMMAND, IS_STOPPED, IS_REMOTE = 201, 202, 203
 OUTCOME_DELIVERED, OUTCOME_REFUSED, OUTCOME_UNKNOWN = 1, 2, 3
 FRAME_DELAY_S = 0.5
 MEASUREMENT_TYPE, INTERROGATION_TYPE, CLOCK_TYPE = 13, 100, 103
@@ -128,7 +128,7 @@ def connect_master(fleet: Fleet, setpoint_type: c104.Type) -> Iterator[Master]:
         **dict.fromkeys([SETPOINT, UNKNOWN_SETPOINT], setpoint_type),
         STOP: c104.Type.C_SC_NA_1,
         **dict.fromkeys(range(DELIVERED, MAX_AGE + 1), c104.Type.M_ME_NC_1),
-        **dict.fromkeys([HOLDS_COMMAND, IS_STOPPED], c104.Type.M_SP_NA_1),
+        **dict.fromkeys([HOLDS_COMMAND, IS_STOPPED, IS_REMOTE], c104.Type.M_SP_NA_1),
     }
     points = {
         address: station.add_point(io_address=address, type=kind)
@@ -209,6 +209,44 @@ def test_commands_are_delivered_measured_refused_and_stopped(fleet: Fleet) -> No
     counts = dict(re.findall(r'commands_total{outcome="(\w+)"} (\d+)', metrics))
     assert int(counts["delivered"]) >= 3
     assert (counts["refused"], counts["unknown"]) == ("2", "1")
+
+
+def test_manual_setpoint_locks_the_station_out_until_the_hand_back(
+    fleet: Fleet,
+) -> None:
+    with connect_master(fleet, c104.Type.C_SE_NC_1) as master:
+        master.start_transfer()
+        master.wait_for_values({HOLDS_COMMAND: True, IS_REMOTE: True})
+        assert master.send_command(SETPOINT, 2.0)
+        master.wait_for_values({DELIVERED: 2, IS_REMOTE: True})
+
+        fleet.run_command("setpoint -1MW --once")
+        assert not master.send_command(SETPOINT, 3.0)
+        master.wait_for_values(
+            {
+                DELIVERED: -1,
+                IS_REMOTE: False,
+                HOLDS_COMMAND: False,
+                OUTCOME: OUTCOME_REFUSED,
+            }
+        )
+        assert fleet.fetch_status()["control"] == "manual"
+
+        # The lock keeps out no stop, and outlasts a release and a restart of every node.
+        assert master.send_command(STOP, True)
+        fleet.run_command("stop --release")
+        fleet.run_command("fleet down")
+        fleet.run_command("fleet up")
+        master.wait_for_values({IS_STOPPED: False, IS_REMOTE: False})
+        assert not master.send_command(SETPOINT, 3.0)
+
+        fleet.run_command("hand-back")
+        assert master.send_command(SETPOINT, 3.0)
+        master.wait_for_values({DELIVERED: 3, IS_REMOTE: True, HOLDS_COMMAND: True})
+        wait_until(
+            "the events list the hand-back",
+            lambda: "handed back" in str(fleet.fetch_path("/v1/events/history")),
+        )
 
 
 def test_master_switches_over_and_back_with_time_tagged_commands(fleet: Fleet) -> None:

@@ -1,17 +1,15 @@
 //! `nexbridge fleet set-time`.
 
-use crate::setpoint::{describe_source, print_line};
+use crate::setpoint::{ANNOUNCEMENT_TIMEOUT, describe_source, print_line};
 use anyhow::{Result, ensure};
 use nexbridge_api::Status;
 use nexbridge_api::quantity::format_time;
 use nexbridge_fleet::host::wait_until;
 use nexbridge_node::read_wall_clock;
 use nexbridged::gateway::OperatorArguments;
-use std::time::Duration;
 
 /// This machine's clock agrees with others if it is this close to them.
 const MAX_DIFFERENCE_MS: u64 = 5_000;
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {

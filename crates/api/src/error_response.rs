@@ -25,6 +25,7 @@ impl IntoResponse for ErrorResponse {
             RefusalCode::StaleSequence
             | RefusalCode::StaleTime
             | RefusalCode::StaleGateways
+            | RefusalCode::ManualControl
             | RefusalCode::TooManyLimits
             | RefusalCode::Stopped => StatusCode::CONFLICT,
             RefusalCode::RateLimited => StatusCode::TOO_MANY_REQUESTS,

@@ -1,6 +1,7 @@
 //! The JSON bodies of the HTTP API. Positive power means discharge. Times that end in `_ms` are
 //! milliseconds since the Unix epoch on the fleet clock, unless they are durations.
 
+mod control;
 mod error_response;
 mod host;
 mod limit;
@@ -11,6 +12,7 @@ pub mod settlement;
 mod stop;
 mod time;
 
+pub use control::{Control, HandBackRequest};
 pub use error_response::ErrorResponse;
 pub use host::is_loopback_host;
 pub use limit::{
@@ -48,6 +50,9 @@ pub struct SetpointRequest {
     /// Whether the operator has chosen a subset of the manifest's gateways. It is not signed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub overrides_gateways: bool,
+    /// Whether it is that of a remote client, which a manual setpoint locks out. If true, the signed bytes end with the byte 1.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_remote: bool,
     /// Has no effect.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub given_at_ms: Option<u64>,
@@ -71,6 +76,7 @@ impl From<&Signed<Setpoint>> for SetpointRequest {
             lifetime_ms: value.lifetime_ms,
             gateway_mask: value.gateways.0,
             overrides_gateways: false,
+            is_remote: value.is_remote,
             given_at_ms: None,
             operator_key: value.operator_key.0,
             signature: signature.to_bytes(),
@@ -89,6 +95,7 @@ impl From<SetpointRequest> for Signed<Setpoint> {
                 lifetime_ms: request.lifetime_ms,
                 gateways: GatewaySet(request.gateway_mask),
                 operator_key: SignerKey(request.operator_key),
+                is_remote: request.is_remote,
             },
             signature: Signature::from_bytes(&request.signature),
         }
@@ -267,6 +274,9 @@ pub struct Status {
     /// The limits on power that no confirmed release has ended, lowest first.
     #[serde(default)]
     pub limits: Vec<ActiveLimit>,
+    /// Whether the IEC 104 station may command the power.
+    #[serde(default)]
+    pub control: Control,
     /// Null without an unexpired setpoint.
     pub setpoint: Option<ActiveSetpoint>,
     /// The fleet time in microseconds that the sequence of a new command must exceed.
@@ -437,6 +447,8 @@ pub enum EventKind {
     LimitDelivered,
     BalancingCapped,
     BalancingUncapped,
+    ControlChanged,
+    FleetTimeChanged,
 }
 
 /// An entry of the gateway's stored event log.

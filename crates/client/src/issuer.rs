@@ -7,10 +7,12 @@ use super::ClientError;
 use super::gateway_reports::{ClockSample, GatewayReport, GatewayReports};
 use super::receipt::OperatorKeys;
 use nexbridge_api::{
-    Acknowledgement, AnchorRequest, Refusal, RefusalCode, ReleaseRequest, SetpointRequest, Status,
-    StopRequest, Ticket,
+    Acknowledgement, AnchorRequest, HandBackRequest, Refusal, RefusalCode, ReleaseRequest,
+    SetpointRequest, Status, StopRequest, Ticket,
 };
-use nexbridge_commands::{AnchorOrder, CONCURRENCY_WINDOW_MS, OrderId, Release, StopOrder};
+use nexbridge_commands::{
+    AnchorOrder, CONCURRENCY_WINDOW_MS, HandBack, OrderId, Release, StopOrder,
+};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{
     FleetParameters, FleetTime, GatewaySet, Instant, MeshTime, Power, SecretKey, Setpoint, Signed,
@@ -25,6 +27,7 @@ pub(super) enum Command {
     },
     Stop,
     Release,
+    HandBack,
     /// `fleet_time` is the UTC at which the command was given.
     SetTime {
         fleet_time: FleetTime,
@@ -59,6 +62,8 @@ pub(super) struct Issuer {
     pub operator_keys: OperatorKeys,
     /// The operator's choice in place of the manifest's gateways.
     pub named_gateways: Option<GatewaySet>,
+    /// See [`Setpoint::is_remote`].
+    pub is_remote: bool,
     /// Of this client's newest command.
     own_rank: u64,
     /// The number of commands that this client has issued. Renewals do not count.
@@ -76,6 +81,7 @@ impl Issuer {
             reports: GatewayReports::new(gateway_count, parameters.gateways),
             operator_keys: OperatorKeys::default(),
             named_gateways: None,
+            is_remote: false,
             own_rank: 0,
             command_count: 0,
             oldest_held_command: 0,
@@ -134,6 +140,7 @@ impl Issuer {
                 .unwrap_or(u32::MAX),
             gateways: self.get_gateways(),
             operator_key: self.operator_key,
+            is_remote: self.is_remote,
         };
         let request = SetpointRequest {
             overrides_gateways: self.named_gateways.is_some(),
@@ -143,6 +150,16 @@ impl Issuer {
             issued_by: now,
             ..self.encode_request("v1/setpoints", rank, &request)
         }
+    }
+
+    pub fn sign_hand_back(&self, rank: u64) -> SignedRequest {
+        let order = HandBack {
+            fleet_id: self.fleet_id,
+            sequence: rank,
+            operator_key: self.operator_key,
+        };
+        let request = HandBackRequest::from(&Signed::new(order, &self.secret));
+        self.encode_request("v1/hand-back", rank, &request)
     }
 
     pub fn sign_anchor(&self, mesh_time: MeshTime, fleet_time: FleetTime) -> SignedRequest {

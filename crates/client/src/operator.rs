@@ -162,6 +162,11 @@ impl<C: Clone> OperatorClient<C> {
         self.lock_issuer().named_gateways = Some(gateways);
     }
 
+    /// Makes the later setpoints those of a remote client: they take no control, and a manual one locks them out.
+    pub fn mark_as_remote(&self) {
+        self.lock_issuer().is_remote = true;
+    }
+
     /// Issues a setpoint, which supersedes every earlier one. It does not block.
     pub fn submit_setpoint(&self, power: Power, lifetime: Duration) -> Submission<C> {
         self.submit_delayed_setpoint(power, lifetime, self.read_clock())
@@ -190,16 +195,21 @@ impl<C: Clone> OperatorClient<C> {
 
     /// Makes `fleet_time` the fleet time of this instant. The intervals that have ended keep their headers.
     pub fn submit_fleet_time(&self, fleet_time: FleetTime) -> Submission<C> {
+        self.start_setting(Command::SetTime { fleet_time })
+    }
+
+    /// Lets the remote clients command the power again. The setpoint in force stays until they do.
+    pub fn submit_hand_back(&self) -> Submission<C> {
+        self.start_setting(Command::HandBack)
+    }
+
+    /// It replaces no earlier command of this client.
+    fn start_setting(&self, command: Command) -> Submission<C> {
         let origin = CommandOrigin {
             number: 0,
             given_at: self.read_clock(),
         };
-        self.start_submission(
-            Command::SetTime { fleet_time },
-            origin,
-            false,
-            Receipt::default(),
-        )
+        self.start_submission(command, origin, false, Receipt::default())
     }
 
     pub(super) fn read_clock(&self) -> Instant {

@@ -1,4 +1,4 @@
-//! How a stop, a release and a new fleet time reach the gateways. None is signed twice.
+//! How a stop, a release, a hand-back and a new fleet time reach the gateways. None is signed twice.
 
 use super::gateway_reports::ClockSample;
 use super::issuer::{Command, SignedRequest};
@@ -75,7 +75,7 @@ impl Transmission {
     pub(super) async fn send_order(self) {
         let request = match self.command {
             Command::Stop => Some(self.sign_stop()),
-            Command::SetTime { fleet_time } => self.sign_anchor(fleet_time).await,
+            Command::SetTime { .. } | Command::HandBack => self.sign_setting().await,
             _ => self.sign_release().await,
         };
         let Some(request) = request else {
@@ -98,8 +98,8 @@ impl Transmission {
         (self.transmitter.lock_issuer()).sign_stop(nonce, environment.read_wall_clock())
     }
 
-    /// `fleet_time` is that of the command. Without a request, the receipt has the reasons.
-    async fn sign_anchor(&self, fleet_time: FleetTime) -> Option<SignedRequest> {
+    /// Without a request, the receipt has the reasons.
+    async fn sign_setting(&self) -> Option<SignedRequest> {
         self.request_clock().await;
         let (now, issuer) = (
             self.transmitter.read_clock(),
@@ -108,6 +108,11 @@ impl Transmission {
         let Some(clock) = issuer.reports.find_clock(now) else {
             self.record_unsent(NO_TIME_REASON);
             return None;
+        };
+        let Command::SetTime { fleet_time } = self.command else {
+            let random_number = self.transmitter.environment.draw_random_number();
+            let rank = issuer.compute_rank(now, clock, self.origin.given_at, 0, random_number);
+            return Some(issuer.sign_hand_back(rank));
         };
         let rank = clock.compute_min_rank(now + clock.get_uncertainty() / 2);
         let elapsed_ms = (now - self.origin.given_at).as_millis() as u64;

@@ -103,10 +103,12 @@ impl Receipt {
                     || !is_accepted
                     || (refusal.holds_command != Some(false) && !self.is_delivered()))
         });
-        let code = RefusalCode::StaleSequence;
-        let is_superseded = self
-            .iter_refusals(code)
-            .any(|refusal| is_valid(refusal, code));
+        let is_superseded = [RefusalCode::StaleSequence, RefusalCode::ManualControl]
+            .into_iter()
+            .any(|code| {
+                self.iter_refusals(code)
+                    .any(|refusal| is_valid(refusal, code))
+            });
         if is_stopped {
             Some(HoldEnd::Stopped)
         } else if is_superseded && !self.is_delivered() {

@@ -4,6 +4,7 @@
 
 mod admission;
 mod anchor;
+mod control;
 mod limits;
 mod response;
 mod stop;
@@ -11,6 +12,7 @@ mod submission;
 
 pub use admission::RateLimit;
 pub use anchor::AnchorOrder;
+pub use control::HandBack;
 pub use limits::{CONCURRENCY_WINDOW_MS, MAX_COMMAND_AGE, MAX_LIFETIME};
 pub use response::{Acknowledgement, Refusal, RefusalCode, Ticket};
 pub use stop::{

@@ -61,6 +61,8 @@ pub enum RefusalCode {
     Stopped,
     /// The gateway holds 256 limits, so some must be released first.
     TooManyLimits,
+    /// The setpoint has `is_remote`, and a manual one has taken control.
+    ManualControl,
     RateLimited,
     /// The request's body did not arrive in time.
     Timeout,

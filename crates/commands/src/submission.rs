@@ -2,7 +2,7 @@
 
 use crate::admission::check_magnitudes;
 use crate::{
-    Acknowledgement, AnchorOrder, CONCURRENCY_WINDOW_MS, LimitOrder, MAX_COMMAND_AGE,
+    Acknowledgement, AnchorOrder, CONCURRENCY_WINDOW_MS, HandBack, LimitOrder, MAX_COMMAND_AGE,
     MAX_LIMIT_COUNT, MAX_STOP_COUNT, OrderId, Refusal, RefusalCode, Release, StopOrder,
     StopService, StopSummary, Ticket, UnconfirmedOrder,
 };
@@ -102,6 +102,10 @@ impl SubmissionContext<'_> {
             let message = "the fleet is stopped; `nexbridge stop --release` releases it";
             return Err(Refusal::new(RefusalCode::Stopped, message));
         }
+        if setpoint.is_remote && node.is_control_manual() {
+            let message = "a manual setpoint has taken control; `nexbridge hand-back` returns it";
+            return Err(Refusal::new(RefusalCode::ManualControl, message));
+        }
         let time = self.get_usable_time(setpoint.gateways)?;
         let times = (node.find_setpoint_times(self.now, setpoint)).expect("the node has a time");
         // The mesh often delivers another gateway's copy before the operator's own request arrives.
@@ -143,6 +147,14 @@ impl SubmissionContext<'_> {
             return Ok(());
         };
         Err(Refusal::new(RefusalCode::StaleSequence, message))
+    }
+
+    /// A hand-back that has stalled does no harm, because it loses to every later manual setpoint.
+    pub fn check_hand_back(&self, order: &HandBack) -> Result<(), Refusal> {
+        check_lead(
+            order.sequence,
+            self.get_usable_time(self.parameters.gateways)?,
+        )
     }
 
     pub fn check_anchor(&self, order: &AnchorOrder) -> Result<(), Refusal> {

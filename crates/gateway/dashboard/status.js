@@ -12,6 +12,7 @@ import { getElement } from "./poll.js";
  * @property {{severity: Severity, message: string}[]} alarms
  * @property {{issued_at_ms: number} | null} stop
  * @property {{expires_in_ms: number} | null} setpoint
+ * @property {"remote" | "manual"} control
  * @property {number} commanded_w
  * @property {number | null} delivered_w
  * @property {number | null} shortfall_w
@@ -100,10 +101,11 @@ function formatAge({ age_s: ageS, min_age_s: minAgeS, max_age_s: maxAgeS }) {
 }
 
 /** @param {Status} status */
-function showCommand({ stop, setpoint, commanded_w: commandedW }) {
+function showCommand({ stop, setpoint, control, commanded_w: commandedW }) {
+  const suffix = control === "manual" ? ", manual control" : "";
   if (stop !== null) showTile("commanded", "Stopped", `Since ${formatTime(stop.issued_at_ms)} UTC`, "critical");
-  else if (setpoint === null) showTile("commanded", "None", "No unexpired setpoint");
-  else showTile("commanded", formatPower(commandedW), `Valid for ${Math.ceil(setpoint.expires_in_ms / 1000)} s`);
+  else if (setpoint === null) showTile("commanded", "None", `No unexpired setpoint${suffix}`);
+  else showTile("commanded", formatPower(commandedW), `Valid for ${Math.ceil(setpoint.expires_in_ms / 1000)} s${suffix}`);
 }
 
 /** @param {Status} status */

@@ -67,7 +67,6 @@ pub(super) async fn serve_connection(
                 Asdu::decode(&asdu.bytes).context("an ASDU is shorter than its header")?;
             let wall_time_ms = read_wall_clock(None).0 as i64;
             session.stall = now - asdu.unacknowledged_since.unwrap_or(now);
-            session.max_delay = now - asdu.acknowledged_until.unwrap_or(accepted_at);
             let mut given_at = waiting_since;
             let mut hold = station.options.hold;
             let is_activation = session.is_activation(&request);

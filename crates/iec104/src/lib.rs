@@ -86,6 +86,7 @@ pub fn run_station(options: StationOptions, operator: OperatorClient) -> Result<
         listen.ip().is_loopback() || !options.allowed_peers.is_empty(),
         "--listen {listen} is not a loopback address and IEC 104 has no authentication, so it requires --allow-peer"
     );
+    operator.mark_as_remote();
     let station = Arc::new(Station {
         options,
         operator,

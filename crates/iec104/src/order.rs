@@ -9,8 +9,6 @@ use std::time::Duration;
 
 /// A master has processed a frame this long after it was sent, unless the connection has stalled.
 pub(super) const MAX_FRAME_DELAY: Duration = Duration::from_secs(1);
-/// The clocks of a master and the station drift apart by less than 1 part in this.
-const DRIFT_DIVISOR: i64 = 5_000;
 /// Some masters truncate their tags to this.
 const COARSE_RESOLUTION_MS: i64 = 1_000;
 
@@ -20,55 +18,6 @@ pub(super) struct TimeTag {
     pub time_ms: i64,
     /// The same time on the station's clock, but not after the command's arrival.
     pub given_at: Instant,
-    /// By how much the command was slower than the earlier ones of its connection, whatever the clock's offset.
-    pub excess_delay: Duration,
-}
-
-/// Compares the time tags of one connection with their arrivals.
-#[derive(Default)]
-pub(super) struct DelayEstimator {
-    /// The tag and the arrival of the frame with the least delay.
-    reference: Option<(i64, Instant)>,
-    /// Whether a command's tag has had a fraction of a second.
-    has_fine_tags: bool,
-    /// The arrival of the first of the newest frames whose delay is too long for the connection.
-    queued_since: Option<Instant>,
-}
-
-impl DelayEstimator {
-    /// Returns the excess delay of a frame with the tag `time_ms` that arrives `now`. One above `max_delay` is that
-    /// of the master's queue, until a later frame shows that the master's clock has stepped back instead.
-    pub fn measure_delay(&mut self, now: Instant, time_ms: i64, max_delay: Duration) -> Duration {
-        self.has_fine_tags |= time_ms % COARSE_RESOLUTION_MS != 0;
-        let delay = self.reference.and_then(|(reference_ms, received_at)| {
-            let elapsed_ms = (now - received_at).as_millis() as i64;
-            let delay_ms = reference_ms + elapsed_ms - elapsed_ms / DRIFT_DIVISOR - time_ms;
-            let window_ms = CONCURRENCY_WINDOW_MS as i64;
-            if !self.has_fine_tags && (0..COARSE_RESOLUTION_MS + window_ms).contains(&delay_ms) {
-                return Some(Duration::ZERO);
-            }
-            let delay = Duration::from_millis(delay_ms.try_into().ok()?);
-            let has_stepped =
-                time_ms < reference_ms || self.queued_since.is_some_and(|time| now - time > delay);
-            (delay <= max_delay || !has_stepped).then_some(delay)
-        });
-        if delay.is_none() {
-            self.reference = Some((time_ms, now));
-        }
-        let is_queued = delay.is_some_and(|delay| delay > max_delay);
-        self.queued_since = is_queued.then(|| self.queued_since.unwrap_or(now));
-        delay.unwrap_or_default()
-    }
-
-    /// Takes the time of a clock synchronization, with which a master announces a step of its clock.
-    pub fn record_synchronization(&mut self, now: Instant, time_ms: i64, max_delay: Duration) {
-        let has_fine_tags = self.has_fine_tags;
-        if self.measure_delay(now, time_ms, max_delay) > max_delay {
-            (self.reference, self.queued_since) = (Some((time_ms, now)), None);
-        }
-        // Its resolution says nothing about that of the commands.
-        self.has_fine_tags = has_fine_tags;
-    }
 }
 
 /// The newest period in which the station has not read a connection.
@@ -106,27 +55,19 @@ pub(super) struct Arrival {
 
 impl Arrival {
     /// Returns when the setpoint was given. A tag alone may be that of a slow clock, so a delay counts only if the
-    /// earlier tags or the N(R) show it.
+    /// N(R) shows it.
     pub fn estimate_given_at(&self) -> Instant {
         let window = Duration::from_millis(CONCURRENCY_WINDOW_MS);
-        let measured_at = (self.tag.filter(|tag| tag.excess_delay > window))
-            .map(|tag| self.received_at - tag.excess_delay);
         let Some(stalled_since) =
             (self.unacknowledged_since).filter(|time| *time + MAX_FRAME_DELAY < self.received_at)
         else {
-            return measured_at.unwrap_or(self.received_at);
+            return self.received_at;
         };
         let earliest = self.acknowledged_until.unwrap_or(stalled_since);
         let latest = stalled_since + MAX_FRAME_DELAY;
-        // The earlier tags may have been delayed too.
-        if let Some(time) = measured_at.filter(|time| *time <= latest) {
-            return time;
-        }
         match self.tag {
             // A current tag shows that the stall was in the direction to the master.
-            Some(tag) if self.received_at - tag.given_at <= window => {
-                measured_at.unwrap_or(tag.given_at)
-            }
+            Some(tag) if self.received_at - tag.given_at <= window => tag.given_at,
             Some(tag) if tag.given_at <= latest => tag.given_at.max(earliest),
             // Where the order is unknown, the setpoint is refused and overrides nothing.
             _ => earliest,
@@ -167,7 +108,6 @@ mod tests {
             tag: tag_ms.map(|(time_ms, given_at_ms)| TimeTag {
                 time_ms,
                 given_at: Instant(given_at_ms * 1000),
-                excess_delay: Duration::ZERO,
             }),
             acknowledged_until: None,
             unacknowledged_since: unacknowledged_ms.map(|time_ms| Instant(time_ms * 1000)),
@@ -261,71 +201,7 @@ mod tests {
         assert_eq!(arrival.estimate_given_at(), arrival.received_at);
     }
 
-    /// The connection has had a tag at 1 s. The setpoint is given at `given_at_ms`, and arrives at 10 s.
-    #[test]
-    fn earlier_tag_dates_a_stalled_setpoint_whatever_the_offset_of_the_master_clock() {
-        for offset_ms in [-600, 0, 4_000] {
-            for (given_at_ms, step_ms) in [(6_000, 0), (9_400, 0), (10_000, 0), (10_000, -3_000)] {
-                let mut estimator = DelayEstimator::default();
-                estimator.measure_delay(Instant(1_000_000), 1_000 + offset_ms, Duration::MAX);
-                let time_ms = given_at_ms as i64 + offset_ms + step_ms;
-                let mut arrival = Arrival {
-                    acknowledged_until: Some(Instant((given_at_ms - 200) * 1000)),
-                    ..build_arrival(
-                        1,
-                        Some((time_ms, time_ms.min(10_000) as u64)),
-                        Some(given_at_ms + 300),
-                    )
-                };
-                if step_ms != 0 {
-                    let max_delay = Duration::from_millis(200);
-                    estimator.record_synchronization(
-                        Instant(9_000_000),
-                        time_ms - 1_000,
-                        max_delay,
-                    );
-                }
-                let max_delay = arrival.received_at - arrival.acknowledged_until.unwrap();
-                arrival.tag.as_mut().unwrap().excess_delay =
-                    estimator.measure_delay(arrival.received_at, time_ms, max_delay);
-                let error_us = arrival.estimate_given_at().0.abs_diff(given_at_ms * 1000);
-                assert!(error_us <= 2_000, "{arrival:?}");
-            }
-        }
-    }
-
-    #[test]
-    fn synchronization_with_milliseconds_makes_no_tag_of_whole_seconds_late() {
-        let mut estimator = DelayEstimator::default();
-        estimator.record_synchronization(Instant(1_250_000), 1_250, Duration::MAX);
-        let delay = estimator.measure_delay(Instant(5_900_000), 5_000, Duration::from_millis(300));
-        assert_eq!(delay, Duration::ZERO);
-    }
-
-    /// A known issue: a tag that falls on a whole second looks like a truncated one.
-    #[test]
-    #[should_panic(expected = "the stall goes unnoticed")]
-    fn stalled_setpoint_on_a_whole_second_shows_its_delay() {
-        let mut estimator = DelayEstimator::default();
-        estimator.measure_delay(Instant(1_000_000), 1_000, Duration::MAX);
-        let delay = estimator.measure_delay(Instant(5_900_000), 5_000, Duration::MAX);
-        assert!(!delay.is_zero(), "the stall goes unnoticed");
-    }
-
-    /// A known issue: the first tag after a step back of 3 s has the bytes and the arrival of one that was queued for 3 s.
-    #[test]
-    #[should_panic(expected = "the step counts as a delay")]
-    fn setpoint_after_an_unannounced_clock_step_is_dated_at_its_arrival() {
-        for offset_ms in [-600, 0, 4_000] {
-            let mut estimator = DelayEstimator::default();
-            estimator.measure_delay(Instant(1_000_000), 1_000 + offset_ms, Duration::MAX);
-            let max_delay = Duration::from_millis(200);
-            let delay = estimator.measure_delay(Instant(10_000_000), 7_000 + offset_ms, max_delay);
-            assert!(delay.is_zero(), "the step counts as a delay of {delay:?}");
-        }
-    }
-
-    /// A known issue: without an earlier tag, a stall of 0.6 s looks like a clock that is 0.6 s slow.
+    /// A known issue: a stall of 0.6 s looks like a clock that is 0.6 s slow.
     #[test]
     #[should_panic(expected = "dated over 0.2 s late")]
     fn briefly_stalled_setpoint_is_dated_within_the_concurrency_window() {
@@ -362,7 +238,7 @@ mod tests {
         }
     }
 
-    /// A known issue: the connection's first tagged setpoint is sent at 6 s, and the master's clock is 4 s fast.
+    /// A known issue: the setpoint is sent at 6 s, and the master's clock is 4 s fast.
     #[test]
     #[should_panic(expected = "given_at = ")]
     fn stalled_setpoint_of_a_master_with_a_fast_clock_is_dated_before_a_newer_one() {

@@ -1,7 +1,7 @@
 //! The points that the station reports. `docs/iec104.md` lists them.
 
 use super::asdu::{Asdu, type_id};
-use nexbridge_api::Status;
+use nexbridge_api::{Control, Status};
 use nexbridge_client::Outcome;
 use nexbridge_types::Instant;
 use std::collections::BTreeMap;
@@ -32,6 +32,7 @@ pub(super) struct Snapshot {
     pub exchange: Range<Instant>,
     holds_command: bool,
     is_stopped: bool,
+    control: Control,
     /// The number of executions that masters have requested.
     pub command_count: u64,
     /// Of the newest of them.
@@ -90,6 +91,7 @@ impl Snapshot {
     pub fn apply_status(&mut self, status: Option<&Status>, exchange: Range<Instant>) {
         self.exchange = exchange;
         self.is_stopped = status.map_or(self.is_stopped, |status| status.stop.is_some());
+        self.control = status.map_or(self.control, |status| status.control);
         // A gateway outside the majority measures only its own component.
         let status = status.filter(|status| status.holds_command);
         self.holds_command = status.is_some();
@@ -122,9 +124,15 @@ impl Snapshot {
             };
             build_measurement(address, Some(value), is_current)
         };
+        let is_remote = self.control == Control::Remote;
         let indications = [
-            build_indication(201, self.holds_command && !self.is_stopped, true),
+            build_indication(
+                201,
+                self.holds_command && !self.is_stopped && is_remote,
+                true,
+            ),
             build_indication(202, self.is_stopped, self.holds_command),
+            build_indication(203, is_remote, self.holds_command),
         ];
         MEASUREMENT_ADDRESSES
             .map(build_point)

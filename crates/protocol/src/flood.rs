@@ -1,6 +1,6 @@
 //! The newest signed setpoint, and its flooding to the neighbors.
 
-use crate::ranks::{Ranks, is_rank_ahead};
+use crate::ranks::{ControlChange, Ranks, is_rank_ahead};
 use crate::wire::frame::Frame;
 use crate::wire::setpoint::{CompactSetpoint, SetpointId};
 use nexbridge_types::setpoint::{MAX_SETPOINT_LIFETIME_MS, MAX_SETPOINT_POWER};
@@ -19,6 +19,8 @@ pub enum SetpointError {
     UnknownOperator,
     #[error("the setpoint's signature is invalid")]
     InvalidSignature,
+    #[error("a manual setpoint has taken control")]
+    ManualControl,
     #[error("a newer setpoint has superseded it")]
     Stale,
     #[error(
@@ -142,6 +144,25 @@ impl Flood {
     pub fn confirm_newest_rank(&mut self) {
         self.ranks
             .confirm_rank(self.get_newest_rank(), self.get_time());
+        self.ranks
+            .merge_control(self.get_control(), self.get_time());
+    }
+
+    /// For a gateway. A manual setpoint counts while it is the newest, and for good once it is confirmed.
+    pub fn get_control(&self) -> ControlChange {
+        let manual = (self.newest.as_ref()).filter(|held| !held.signed.value.is_remote);
+        let change = manual.map(|held| ControlChange {
+            rank: held.id.times.rank,
+            is_manual: true,
+        });
+        self.ranks.state.control.max(change.unwrap_or_default())
+    }
+
+    /// A gateway that was cut off may have taken such a setpoint without knowing of the manual one.
+    fn is_locked_out(&self, setpoint: &Setpoint, id: SetpointId) -> bool {
+        setpoint.is_remote
+            && self.ranks.is_manual_announced
+            && id.times.rank > self.ranks.get_floor(self.get_time())
     }
 
     fn permits_newest(&self) -> bool {
@@ -236,7 +257,7 @@ impl Flood {
         let setpoint = &signed.value;
         let id = (compact.get_id().filter(|id| !self.is_ahead(*id)))
             .ok_or(SetpointError::InvalidTimes)?;
-        let signed_bytes = [&setpoint.to_signed_bytes()[..], &compact.extension].concat();
+        let signed_bytes = compact.extend_signed_bytes(setpoint.to_signed_bytes());
         if setpoint.fleet_id != parameters.fleet_id {
             return Err(SetpointError::WrongFleet);
         } else if !parameters.operator_keys.contains(&setpoint.operator_key) {
@@ -248,6 +269,8 @@ impl Flood {
             return Err(SetpointError::OutOfRange);
         } else if !self.is_new(id) {
             return Err(SetpointError::Stale);
+        } else if self.is_locked_out(setpoint, id) {
+            return Err(SetpointError::ManualControl);
         } else if !is_valid_signature(signed_bytes, signed.signature, &setpoint.operator_key) {
             return Err(SetpointError::InvalidSignature);
         } else if !compact.is_conversion_valid(parameters) {
@@ -277,11 +300,12 @@ impl Flood {
         )
     }
 
-    /// Drops the newest setpoint if its key has been revoked, or if it is ahead of a time that the node has taken
-    /// since. Returns whether it did.
+    /// Drops the newest setpoint if its key has been revoked, if it is locked out, or if it is ahead of a time that the
+    /// node has taken since. Returns whether it did.
     pub fn drop_invalid_setpoint(&mut self, parameters: &FleetParameters) -> bool {
         let is_invalid = self.newest.as_ref().is_some_and(|held| {
             self.is_ahead(held.id)
+                || self.is_locked_out(&held.signed.value, held.id)
                 || !(parameters.operator_keys).contains(&held.signed.value.operator_key)
         });
         self.has_dropped_setpoint |= is_invalid;

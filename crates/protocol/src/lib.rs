@@ -24,7 +24,7 @@ pub use flood::{SetpointError, SetpointStatus};
 #[cfg(feature = "frame-filter")]
 pub use node::FrameFilter;
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};
-pub use ranks::{CommandState, is_rank_ahead};
+pub use ranks::{CommandState, ControlChange, is_rank_ahead};
 pub use rounds::{EpochSums, SumHistory, SumRecord};
 pub use rounds::{EpochTap, EpochTapEvent};
 pub use wire::MAX_DATAGRAM_LENGTH;

@@ -1,4 +1,4 @@
-//! The lower bounds of a setpoint's rank, which outlast the setpoint that has raised them and its operator's key.
+//! The lower bounds of a setpoint's rank, and who has control. Both outlast the setpoint that has changed them and its key.
 
 use nexbridge_types::MeshTime;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,14 @@ const MAX_CLOCK_ERROR_MS: u64 = 5_000;
 pub struct CommandState {
     /// The highest rank of a setpoint that a gateway has held while it held the command.
     pub confirmed_rank: u64,
+    pub control: ControlChange,
+}
+
+/// A manual setpoint or a hand-back. The one with the highest rank decides.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ControlChange {
+    pub rank: u64,
+    pub is_manual: bool,
 }
 
 pub fn is_rank_ahead(rank: u64, time: Option<MeshTime>) -> bool {
@@ -25,6 +33,8 @@ pub struct Ranks {
     floor: u64,
     /// `confirmed_rank` as of this gateway's last announcement.
     next_floor: u64,
+    /// As the newest announcement of a gateway states it.
+    pub is_manual_announced: bool,
 }
 
 impl Ranks {
@@ -55,6 +65,16 @@ impl Ranks {
             .filter(|rank| !is_rank_ahead(*rank, time))
             .max()
             .unwrap_or(0);
+    }
+
+    pub fn merge_control(&mut self, change: ControlChange, time: Option<MeshTime>) {
+        let time = time.filter(|time| time.is_established());
+        if is_rank_ahead(self.state.control.rank, time) {
+            self.state.control.rank = 0;
+        }
+        if !is_rank_ahead(change.rank, time) {
+            self.state.control = self.state.control.max(change);
+        }
     }
 
     /// Returns the floor for an announcement. It lags by one, so that it does not overtake the setpoint itself.

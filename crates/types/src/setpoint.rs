@@ -23,6 +23,9 @@ pub struct Setpoint {
     pub gateways: GatewaySet,
     /// One of the manifest's `operator_keys`.
     pub operator_key: SignerKey,
+    /// Whether it is that of a remote client, such as the IEC 104 station. Any other setpoint locks those out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_remote: bool,
 }
 
 /// A setpoint's position on the mesh time. A renewal has the same `rank` and a later `issued_at`.
@@ -45,7 +48,8 @@ impl SetpointTimes {
 
 impl Setpoint {
     pub fn has_same_command(&self, other: &Self) -> bool {
-        (self.power, self.operator_key) == (other.power, other.operator_key)
+        (self.power, self.operator_key, self.is_remote)
+            == (other.power, other.operator_key, other.is_remote)
     }
 }
 

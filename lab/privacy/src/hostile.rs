@@ -122,6 +122,7 @@ impl HostileNeighbor {
             is_fleet_active: false,
             stop_sequence: None,
             floor: 0,
+            is_manual: false,
             starts_fast_instance: false,
             initiator: NodeId(0),
             unit_exponent: unit.exponent,

@@ -49,7 +49,13 @@ impl Operator {
         Signed::new(list, &self.secret)
     }
 
-    /// Does what the alarm of `status` advises, like `nexbridge fleet set-time`. The operator's `wall_time` is right.
+    /// Whether `status` has an alarm that `nexbridge fleet set-time` ends. The operator's `wall_time` is right.
+    pub fn needs_anchor(wall_time: FleetTime, status: &Status) -> bool {
+        let is_wrong = !status.clocks.is_anchored
+            || status.fleet_time_ms.abs_diff(wall_time.0) > MAX_TIME_ERROR_MS;
+        is_wrong && (status.alarms.iter()).any(|alarm| alarm.message.contains("fleet set-time"))
+    }
+
     pub fn sign_anchor(
         &self,
         wall_time: FleetTime,
@@ -62,10 +68,7 @@ impl Operator {
             fleet_time: wall_time,
             operator_key: parameters.operator_keys[0],
         };
-        let is_wrong = !status.clocks.is_anchored
-            || status.fleet_time_ms.abs_diff(wall_time.0) > MAX_TIME_ERROR_MS;
-        (is_wrong && (status.alarms.iter()).any(|alarm| alarm.message.contains("fleet set-time")))
-            .then(|| (&Signed::new(order, &self.secret)).into())
+        Some((&Signed::new(order, &self.secret)).into())
     }
 
     /// `statuses` are those of the running gateways. Without a ticket, `wall_time` dates the setpoint.
@@ -89,6 +92,7 @@ impl Operator {
             lifetime_ms: SETPOINT_LIFETIME.as_millis() as u32,
             gateways: parameters.gateways,
             operator_key: parameters.operator_keys[0],
+            is_remote: false,
         };
         let signed = Signed::new(setpoint, &self.secret);
         if self.history.len() == HISTORY_LENGTH {

@@ -100,6 +100,7 @@ impl Script {
         let client = ClientPlan {
             command,
             key_index: 0,
+            is_remote: false,
             gateways: list_gateway_ids(gateways),
             latency: Duration::from_millis(1),
             clock_offset_s: 0.0,

@@ -4,17 +4,18 @@ use super::history::{CommandRecord, Record};
 use super::routes::{SharedState, read_body};
 use super::state::GatewayState;
 use crate::view::{
-    DELIVERY_TIMEOUT, ORDER_CONFIRMATION_TIMEOUT, VerifiedAnchor, VerifiedOrder, VerifiedSetpoint,
+    DELIVERY_TIMEOUT, ORDER_CONFIRMATION_TIMEOUT, VerifiedOrder, VerifiedSetpoint, VerifiedSetting,
 };
 use axum::Json;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header;
 use nexbridge_api::{
-    Acknowledgement, AnchorRequest, ErrorResponse, LimitReleaseRequest, LimitRequest, Refusal,
-    RefusalCode, ReleaseRequest, SetpointRequest, StopRequest, get_variant_name,
+    Acknowledgement, AnchorRequest, ErrorResponse, HandBackRequest, LimitReleaseRequest,
+    LimitRequest, Refusal, RefusalCode, ReleaseRequest, SetpointRequest, StopRequest,
+    get_variant_name,
 };
 use nexbridge_commands::{AcceptedOrder, UnconfirmedOrder};
-use nexbridge_types::{FleetParameters, MeshTime, SetpointTimes};
+use nexbridge_types::{FleetParameters, SetpointTimes};
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -61,7 +62,7 @@ impl RecentCommands {
     (status = 400, description = "Malformed, larger than 4,096 bytes, out of range, or far beyond the fleet's rating", body = Refusal),
     (status = 403, description = "Not signed by one of the fleet's operator keys", body = Refusal),
     (status = 408, description = "The body took more than 5 s", body = Refusal),
-    (status = 409, description = "Stale sequence, time or gateways, or the fleet is stopped", body = Refusal),
+    (status = 409, description = "Stale sequence, time or gateways, or the fleet is stopped or under manual control", body = Refusal),
     (status = 429, description = "More than 100 setpoints a second", body = Refusal),
     (status = 503, description = "The node is overloaded or stopping", body = Refusal),
 ))]
@@ -240,27 +241,54 @@ pub(super) async fn submit_anchor(
 ) -> Result<Json<Acknowledgement>, ErrorResponse> {
     let source = describe_source(&request);
     let request = read_json::<AnchorRequest>(request, MAX_BODY_LENGTH).await?;
-    let (sequence, operator_key) = (
-        MeshTime(request.mesh_time_ms).to_rank(),
-        request.operator_key,
-    );
-    let order = VerifiedAnchor::new(request, &get_parameters(&state))?;
+    let setting = VerifiedSetting::from_anchor(request, &get_parameters(&state))?;
+    Ok(Json(execute_setting(&state, setting, source).await?))
+}
+
+/// Hand control back
+///
+/// Remote clients, such as the IEC 104 station, may command the power again. The setpoint in force stays until they do.
+#[utoipa::path(post, path = "/v1/hand-back", request_body = HandBackRequest, responses(
+    (status = 200, description = "Accepted", body = Acknowledgement),
+    (status = 400, description = "Malformed, or larger than 4,096 bytes", body = Refusal),
+    (status = 403, description = "Not signed by one of the fleet's operator keys", body = Refusal),
+    (status = 408, description = "The body took more than 5 s", body = Refusal),
+    (status = 409, description = "The sequence is below a manual setpoint's rank, or ahead of the mesh time", body = Refusal),
+    (status = 503, description = "The gateway has no mesh time, or is overloaded or stopping", body = Refusal),
+))]
+pub(super) async fn submit_hand_back(
+    State(state): SharedState,
+    request: Request,
+) -> Result<Json<Acknowledgement>, ErrorResponse> {
+    let source = describe_source(&request);
+    let request = read_json::<HandBackRequest>(request, MAX_BODY_LENGTH).await?;
+    let setting = VerifiedSetting::from_hand_back(request, &get_parameters(&state))?;
+    Ok(Json(execute_setting(&state, setting, source).await?))
+}
+
+async fn execute_setting(
+    state: &Arc<GatewayState>,
+    setting: VerifiedSetting,
+    source: String,
+) -> Result<Acknowledgement, Refusal> {
+    // The job outlives the connection, so that every accepted setting is logged.
     let submission = state.run_on_node(move |state, node, now| {
-        let wall_time = state.read_wall_clock();
-        let outcome = (state.lock_view()).handle_anchor_request(now, node, wall_time, order);
+        let ((kind, sequence, key), wall_time) =
+            (setting.describe_request(), state.read_wall_clock());
+        let outcome = (state.lock_view()).handle_setting_request(now, node, wall_time, setting);
         let record = CommandRecord {
             time_ms: 0,
             sequence,
-            kind: "set_time",
+            kind,
             power_w: None,
-            operator_key,
+            operator_key: key.0,
             source,
             outcome: describe_outcome(&outcome),
         };
         log_command(state, record);
         outcome
     });
-    Ok(Json(submission.await?))
+    submission.await
 }
 
 async fn forward_order(

@@ -215,6 +215,21 @@ fn list_gauges(
             from_flag(status.stop.is_some()),
         ),
         (
+            "manual_control",
+            "1 from a manual setpoint until the hand-back, while the IEC 104 station is locked out",
+            from_flag(status.control == nexbridge_api::Control::Manual),
+        ),
+        (
+            "time_anchored",
+            "1 if agreeing clocks or the operator have set the fleet time",
+            from_flag(status.clocks.is_anchored),
+        ),
+        (
+            "clock_error_seconds",
+            "The time on which the wall clocks agree, minus the fleet time",
+            (status.clocks.agreed_error_ms).map(|error_ms| error_ms as f64 / 1e3),
+        ),
+        (
             "circulating_power_watts",
             "Power that flows from some sites into others",
             from_power(status.circulating_w),

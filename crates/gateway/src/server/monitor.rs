@@ -23,7 +23,12 @@ pub(super) fn build_command_observer(state: Arc<GatewayState>) -> impl FnMut(Ins
     move |now, node| {
         let stops = state.stop.get_summary();
         let clock = (node.get_stated_time(now)).map(|stated| (stated.time.get_era(), stated.utc));
-        let command = Some((node.get_commanded_power(now), stops.clone(), clock));
+        let command = Some((
+            node.get_commanded_power(now),
+            stops.clone(),
+            clock,
+            node.is_control_manual(),
+        ));
         if command != previous {
             previous = command;
             let mut view = state.lock_view();

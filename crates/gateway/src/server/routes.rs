@@ -41,6 +41,7 @@ pub(super) type SharedState = State<Arc<GatewayState>>;
         commands::submit_limit,
         commands::submit_limit_release,
         commands::submit_anchor,
+        commands::submit_hand_back,
         get_status,
         get_outages,
         get_releases,
@@ -72,6 +73,7 @@ pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Ro
         .route("/v1/stop/release", post(commands::submit_release))
         .route("/v1/limits", post(commands::submit_limit))
         .route("/v1/limits/release", post(commands::submit_limit_release))
+        .route("/v1/hand-back", post(commands::submit_hand_back))
         .route("/v1/time", post(commands::submit_anchor))
         .route("/v1/status", get(get_status))
         .route("/v1/outages", get(get_outages))

@@ -4,7 +4,7 @@ use super::limits::LimitLog;
 use super::shortfall::{MeasuredCommand, ShortfallTimer, Tolerance};
 use super::shortfall_log::ShortfallLog;
 use nexbridge_api::quantity::{format_quantity, format_time};
-use nexbridge_api::{Event, EventKind, Status};
+use nexbridge_api::{Control, Event, EventKind, Status};
 use nexbridge_commands::MAX_COMMAND_AGE;
 use nexbridge_commands::{HeldStop, OrderId, StopSummary};
 use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId, Power};
@@ -16,6 +16,8 @@ use std::time::Duration;
 const GATEWAY_LOSS_DELAY: Duration = Duration::from_secs(3);
 /// Over 10 s of commands at the highest admitted rate.
 const MAX_PENDING_EVENT_COUNT: usize = 1_024;
+/// A smaller step of the fleet time is a correction of the delay estimate.
+const MAX_SILENT_STEP_MS: u64 = 2_000;
 
 struct Absence {
     since: Instant,
@@ -31,6 +33,10 @@ pub(super) struct EventDetector {
     stop_id: Option<OrderId>,
     stopped_at: FleetTime,
     is_stale: bool,
+    /// `None` until the gateway has held the command.
+    control: Option<Control>,
+    /// The newest anchored fleet time, and when it was read.
+    anchored_time: Option<(Instant, FleetTime)>,
     /// `None` before the first fresh figures.
     holds_command: Option<bool>,
     absent_gateways: BTreeMap<String, Absence>,
@@ -52,6 +58,7 @@ impl EventDetector {
     ) -> Vec<Event> {
         self.time = FleetTime(status.fleet_time_ms);
         self.detect_revision(status);
+        self.detect_time_step(now, status);
         for (kind, message) in self.limit_log.add_status(now, status) {
             self.add_event(kind, message);
         }
@@ -61,6 +68,7 @@ impl EventDetector {
             }
             self.detect_gateways(now, status, parameters);
             self.detect_majority(status);
+            self.detect_control(status);
             self.detect_shortfall(now, status, tolerance);
         }
         std::mem::take(&mut self.pending_events)
@@ -218,6 +226,33 @@ impl EventDetector {
         } else {
             let message = format!("No gateway majority; reachable gateways: {gateways}");
             self.add_event(EventKind::CommandLost, message);
+        }
+    }
+
+    /// The treasurer needs to know which intervals a wrong time has cut.
+    fn detect_time_step(&mut self, now: Instant, status: &Status) {
+        if status.clocks.is_anchored
+            && let Some((read_at, time)) = self.anchored_time.replace((now, self.time))
+            && let previous_ms = time.0 + (now - read_at).as_millis() as u64
+            && previous_ms.abs_diff(self.time.0) > MAX_SILENT_STEP_MS
+        {
+            let message = format!(
+                "The fleet time was set; it was {} before",
+                format_time(previous_ms)
+            );
+            self.add_event(EventKind::FleetTimeChanged, message);
+        }
+    }
+
+    fn detect_control(&mut self, status: &Status) {
+        if status.holds_command
+            && (self.control.replace(status.control)).is_some_and(|old| old != status.control)
+        {
+            let message = match status.control {
+                Control::Manual => "A manual setpoint has taken control",
+                Control::Remote => "Control was handed back",
+            };
+            self.add_event(EventKind::ControlChanged, message);
         }
     }
 

@@ -18,14 +18,14 @@ mod status;
 mod submission;
 
 pub use request::{
-    DELIVERY_TIMEOUT, ORDER_CONFIRMATION_TIMEOUT, VerifiedAnchor, VerifiedOrder, VerifiedSetpoint,
+    DELIVERY_TIMEOUT, ORDER_CONFIRMATION_TIMEOUT, VerifiedOrder, VerifiedSetpoint, VerifiedSetting,
 };
 pub use roster::{NEVER_MS, WatchdogTimeouts};
 
 use clock::ViewClock;
 use commands::CommandTimeline;
 use events::EventDetector;
-use nexbridge_api::{Event, Outage, SettlementProgress};
+use nexbridge_api::{Control, Event, Outage, SettlementProgress};
 use nexbridge_audit::AuditHandle;
 use nexbridge_commands::{RateLimit, StopSummary};
 use nexbridge_dispatch::{READING_AGE, discount_sustainable_power};
@@ -84,6 +84,7 @@ pub struct FleetView {
     /// The node's newest setpoint and its expiry.
     newest: Option<(SetpointStatus, Instant)>,
     setpoint_rank: u64,
+    control: Control,
     stops: Arc<StopSummary>,
     limits: limits::LimitTracker,
     timeline: CommandTimeline,
@@ -112,6 +113,7 @@ impl FleetView {
             sustainable_powers: Default::default(),
             newest: None,
             setpoint_rank: 0,
+            control: Control::default(),
             stops: Arc::default(),
             limits: Default::default(),
             timeline: CommandTimeline::default(),
@@ -278,6 +280,11 @@ impl FleetView {
     pub fn synchronize_node(&mut self, now: Instant, node: &Node, wall_time: FleetTime) {
         self.clock.read_node(now, node, wall_time);
         self.setpoint_rank = node.get_highest_rank();
+        self.control = if node.is_control_manual() {
+            Control::Manual
+        } else {
+            Control::Remote
+        };
         self.newest = node.get_setpoint(now).map(|held| {
             let expires_at = now + held.remaining_lifetime;
             (held, expires_at)

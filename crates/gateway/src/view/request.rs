@@ -5,12 +5,12 @@
 
 use super::FleetView;
 use nexbridge_api::{
-    Acknowledgement, AnchorRequest, LimitReleaseRequest, LimitRequest, Refusal, RefusalCode,
-    ReleaseRequest, SetpointRequest, StopRequest,
+    Acknowledgement, AnchorRequest, HandBackRequest, LimitReleaseRequest, LimitRequest, Refusal,
+    RefusalCode, ReleaseRequest, SetpointRequest, StopRequest,
 };
 use nexbridge_commands::{
-    AcceptedOrder, AnchorOrder, LimitOrder, LimitRelease, MAX_LIMIT_COUNT, MAX_STOP_COUNT, OrderId,
-    Release, StopOrder, StopService,
+    AcceptedOrder, AnchorOrder, HandBack, LimitOrder, LimitRelease, MAX_LIMIT_COUNT,
+    MAX_STOP_COUNT, OrderId, Release, StopOrder, StopService,
 };
 use nexbridge_protocol::Node;
 use nexbridge_types::keys::SignerKey;
@@ -69,10 +69,19 @@ impl VerifiedSetpoint {
     }
 }
 
-pub struct VerifiedAnchor(AnchorOrder);
+enum Setting {
+    Anchor(AnchorOrder),
+    HandBack(HandBack),
+}
 
-impl VerifiedAnchor {
-    pub fn new(request: AnchorRequest, parameters: &FleetParameters) -> Result<Self, Refusal> {
+/// A request that only the gateways keep, and that their announcements put into effect.
+pub struct VerifiedSetting(Setting);
+
+impl VerifiedSetting {
+    pub fn from_anchor(
+        request: AnchorRequest,
+        parameters: &FleetParameters,
+    ) -> Result<Self, Refusal> {
         let signed = Signed::<AnchorOrder>::from(request);
         verify_command(
             parameters,
@@ -80,7 +89,29 @@ impl VerifiedAnchor {
             signed.value.fleet_id,
             signed.value.operator_key,
         )?;
-        Ok(Self(signed.value))
+        Ok(Self(Setting::Anchor(signed.value)))
+    }
+
+    pub fn from_hand_back(
+        request: HandBackRequest,
+        parameters: &FleetParameters,
+    ) -> Result<Self, Refusal> {
+        let signed = Signed::<HandBack>::from(request);
+        verify_command(
+            parameters,
+            &signed,
+            signed.value.fleet_id,
+            signed.value.operator_key,
+        )?;
+        Ok(Self(Setting::HandBack(signed.value)))
+    }
+
+    /// Returns its kind, its rank and its key, for the command log.
+    pub fn describe_request(&self) -> (&'static str, u64, SignerKey) {
+        match &self.0 {
+            Setting::Anchor(order) => ("set_time", order.mesh_time.to_rank(), order.operator_key),
+            Setting::HandBack(order) => ("hand_back", order.sequence, order.operator_key),
+        }
     }
 }
 
@@ -206,19 +237,30 @@ impl FleetView {
         .map_err(|refusal| self.build_submission_context(now).complete_refusal(refusal))
     }
 
-    /// The node passes the anchor on to the initiator.
-    pub fn handle_anchor_request(
+    /// The node passes the setting on to the other gateways.
+    pub fn handle_setting_request(
         &mut self,
         now: Instant,
         node: &mut Node,
         wall_time: FleetTime,
-        VerifiedAnchor(order): VerifiedAnchor,
+        request: VerifiedSetting,
     ) -> Result<Acknowledgement, Refusal> {
         self.synchronize_node(now, node, wall_time);
-        let context = self.build_submission_context(now);
-        (context.check_anchor(&order)).map_err(|refusal| context.complete_refusal(refusal))?;
-        node.set_anchor(order.mesh_time, order.fleet_time);
-        Ok(context.build_acknowledgement(order.mesh_time.to_rank(), self.parameters.gateways))
+        let (context, (_, rank, _)) = (
+            self.build_submission_context(now),
+            request.describe_request(),
+        );
+        let outcome = match request.0 {
+            Setting::Anchor(order) => (context.check_anchor(&order))
+                .map(|()| node.set_anchor(order.mesh_time, order.fleet_time)),
+            Setting::HandBack(order) => context.check_hand_back(&order).and_then(|()| {
+                let message = "a later manual setpoint has taken control";
+                (node.hand_back_control(rank).then_some(()))
+                    .ok_or_else(|| Refusal::new(RefusalCode::StaleSequence, message))
+            }),
+        };
+        outcome.map_err(|refusal| context.complete_refusal(refusal))?;
+        Ok(context.build_acknowledgement(rank, self.parameters.gateways))
     }
 
     /// Adds the order to `service`, unless a check refuses it. `SubmissionContext::check_order_delivery` completes

@@ -68,6 +68,7 @@ impl FleetView {
             alarms: Vec::new(),
             clocks: self.clock.status,
             ticket: context.build_ticket(),
+            control: self.control,
             stop: self.stops.find_newest_stop().map(describe_stop),
             stops: self.stops.stops.iter().map(describe_stop).collect(),
             circulating_limit_w: (limits.iter().find(|held| held.applies()))

@@ -44,6 +44,7 @@ impl FleetView {
             self.rate_limit.admit_setpoint(now)?;
             node.submit_setpoint(now, signed).map_err(|error| {
                 let code = match error {
+                    SetpointError::ManualControl => RefusalCode::ManualControl,
                     SetpointError::OutOfRange => RefusalCode::InvalidRequest,
                     // It has passed `check_setpoint`, so the newer one renews the same command.
                     SetpointError::Stale | SetpointError::InvalidTimes => RefusalCode::StaleTime,

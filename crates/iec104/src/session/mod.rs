@@ -4,7 +4,7 @@ mod clock;
 
 use super::StationOptions;
 use super::asdu::{Asdu, cause, decode_time, type_id};
-use super::order::{DelayEstimator, TimeTag};
+use super::order::TimeTag;
 use super::points::{Point, WATTS_PER_MEGAWATT, encode_points};
 use anyhow::{Context, Result, bail, ensure};
 use clock::MasterClock;
@@ -53,9 +53,6 @@ pub(super) struct Session<'a> {
     master_clock: MasterClock,
     /// For how long the next request may have been in transit: the age of the oldest frame that it does not acknowledge.
     pub stall: Duration,
-    /// An upper bound of that time: the age of the newest frame that it acknowledges.
-    pub max_delay: Duration,
-    delay_estimator: DelayEstimator,
 }
 
 impl<'a> Session<'a> {
@@ -65,14 +62,12 @@ impl<'a> Session<'a> {
             selections: BTreeMap::new(),
             master_clock: MasterClock::default(),
             stall: Duration::ZERO,
-            max_delay: Duration::MAX,
-            delay_estimator: DelayEstimator::default(),
         }
     }
 
     /// Returns the tag of a valid setpoint.
     pub fn find_time_tag(
-        &mut self,
+        &self,
         now: Instant,
         wall_time_ms: i64,
         request: &Asdu,
@@ -85,7 +80,6 @@ impl<'a> Session<'a> {
         Some(TimeTag {
             time_ms,
             given_at: now - Duration::from_millis(age_ms as u64),
-            excess_delay: (self.delay_estimator).measure_delay(now, time_ms, self.max_delay),
         })
     }
 
@@ -221,7 +215,6 @@ impl<'a> Session<'a> {
             ),
             C_CS_NA_1 => match decode_time(elements) {
                 Some(time_ms) => {
-                    (self.delay_estimator).record_synchronization(now, time_ms, self.max_delay);
                     (self.master_clock).apply_synchronization(
                         now,
                         wall_time_ms,
@@ -278,9 +271,6 @@ impl<'a> Session<'a> {
                     || (-max_age_ms - self.master_clock.max_lead_ms..=max_age_ms).contains(&age_ms),
                 "the command is {age_ms} ms old, but --max-command-age is {max_age:?}"
             );
-            if is_selection(address, elements) {
-                (self.delay_estimator).measure_delay(now, time_ms, self.max_delay);
-            }
         }
         if is_selection(address, elements) {
             let expires_at = now + SELECTION_TIMEOUT;

@@ -173,6 +173,7 @@ impl Node {
             Frame::CommandState(state) if peer.is_gateway() => {
                 let flood = &mut self.command.flood;
                 (flood.ranks).confirm_rank(state.confirmed_rank, flood.get_time());
+                flood.ranks.merge_control(state.control, flood.get_time());
             }
             Frame::TimeHint(_) | Frame::CommandState(_) => {}
             Frame::Unknown(frame) => {

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::flood::PeerFloodState;
 use crate::wire::setpoint::CompactSetpoint;
-use crate::{CommandState, SetpointError, SetpointStatus};
+use crate::{CommandState, ControlChange, SetpointError, SetpointStatus};
 use nexbridge_types::{GatewaySet, Instant, MeshTime, Power, Setpoint, SetpointTimes, Signed};
 
 /// A sequence in fleet time that exceeds that of the same command by less than this renews it.
@@ -23,6 +23,23 @@ impl Node {
     /// Returns the highest rank of a setpoint that this gateway knows of.
     pub fn get_highest_rank(&self) -> u64 {
         self.command.flood.get_highest_rank()
+    }
+
+    /// For a gateway: whether remote setpoints are locked out. A hand-back ends that with the next announcement.
+    pub fn is_control_manual(&self) -> bool {
+        let flood = &self.command.flood;
+        flood.get_control().is_manual || flood.ranks.is_manual_announced
+    }
+
+    /// Gives a gateway the operator's hand-back with `rank`. Returns false if a later manual setpoint has control.
+    pub fn hand_back_control(&mut self, rank: u64) -> bool {
+        let flood = &mut self.command.flood;
+        let change = ControlChange {
+            rank,
+            is_manual: false,
+        };
+        flood.ranks.merge_control(change, flood.get_time());
+        !flood.get_control().is_manual
     }
 
     /// A gateway stores it after every change.

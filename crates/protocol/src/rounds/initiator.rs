@@ -54,6 +54,7 @@ impl Rounds {
                 .min(self.published_revision.unwrap_or(u64::MAX)),
             is_fleet_active: context.command.flood.may_be_active(now),
             stop_sequence: stop.is_stopped.then_some(stop.sequence),
+            is_manual: context.command.flood.get_control().is_manual,
             floor: time.map_or(0, |stated| {
                 (context.command.flood.ranks).take_announced_floor(stated.time)
             }),

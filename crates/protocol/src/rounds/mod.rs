@@ -364,6 +364,7 @@ impl Rounds {
             }
             (self.initial_revision).get_or_insert(statement.manifest_revision);
             let flood = &mut context.command.flood;
+            flood.ranks.is_manual_announced = statement.is_manual;
             flood.ranks.raise_floor(statement.floor, flood.get_time());
             flood.ranks.confirm_rank(statement.floor, flood.get_time());
             if context.command.flood.announced_stop_sequence != statement.stop_sequence {

@@ -110,6 +110,7 @@ impl Site {
             is_fleet_active: false,
             stop_sequence: None,
             floor: 0,
+            is_manual: false,
             starts_fast_instance: false,
             initiator,
             unit_exponent: unit.exponent,

@@ -103,6 +103,8 @@ pub struct Statement {
     pub stop_sequence: Option<u64>,
     /// Setpoints with a lower rank are superseded. Only a gateway's counts.
     pub floor: u64,
+    /// Whether a manual setpoint has locked out the remote ones. Only a gateway's counts.
+    pub is_manual: bool,
     /// Whether the sites start an instance of ratio consensus that does not wait for the epochs.
     pub starts_fast_instance: bool,
     /// Whether a neighbor of the initiator has just fallen silent, so that many other sites may have. Only a gateway's

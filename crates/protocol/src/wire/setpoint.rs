@@ -45,6 +45,7 @@ pub struct CompactSetpoint {
     lifetime_ms: u32,
     gateways: GatewaySet,
     operator_key_prefix: [u8; 2],
+    pub is_remote: bool,
     signature: Signature,
     conversion: Option<Conversion>,
     /// The fields that later levels append to the signed bytes. A node verifies and forwards them unchanged.
@@ -60,6 +61,7 @@ impl CompactSetpoint {
             lifetime_ms: value.lifetime_ms,
             gateways: value.gateways,
             operator_key_prefix: std::array::from_fn(|index| value.operator_key.0[index]),
+            is_remote: value.is_remote,
             signature: *signature,
             conversion: None,
             extension: extension.to_vec(),
@@ -82,6 +84,13 @@ impl CompactSetpoint {
             return Err(DatagramError::Malformed);
         }
         Ok(setpoint)
+    }
+
+    /// A false `is_remote` is signed as the byte 0 if an extension follows, so that a true one cannot pass for an extension.
+    pub fn extend_signed_bytes(&self, mut bytes: Vec<u8>) -> Vec<u8> {
+        bytes.extend((!self.is_remote && !self.extension.is_empty()).then_some(0));
+        bytes.extend(&self.extension);
+        bytes
     }
 
     /// Returns `None` unless exactly one of the operator and a gateway has stated its mesh times.
@@ -118,6 +127,7 @@ impl CompactSetpoint {
                     lifetime_ms: self.lifetime_ms,
                     gateways: self.gateways,
                     operator_key: *key,
+                    is_remote: self.is_remote,
                 },
                 signature: self.signature,
             })

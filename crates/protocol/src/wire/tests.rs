@@ -12,7 +12,10 @@ use nexbridge_types::{Instant, MeshTime, SUPPORTED_LEVELS, SecretKey, SetpointTi
 #[test]
 fn unknown_frame_and_appended_field_do_not_hide_the_following_frames() {
     let mut bytes = Vec::new();
-    let state = CommandState { confirmed_rank: 5 };
+    let state = CommandState {
+        confirmed_rank: 5,
+        ..Default::default()
+    };
     Frame::CommandState(state).encode(&mut bytes);
     bytes[1] += 2;
     bytes.extend([9, 9]);
@@ -52,7 +55,7 @@ fn setpoint_is_verified_and_forwarded_with_its_extension() {
         [1, 2, 3],
     );
     let signature = sign_bytes(
-        &[&value.to_signed_bytes()[..], &extension].concat(),
+        &[&value.to_signed_bytes()[..], &[0], &extension].concat(),
         &OPERATOR_SECRET,
     );
     let (signed, parameters) = (Signed { value, signature }, build_manifest(0).parameters);
@@ -94,4 +97,18 @@ fn setpoint_in_fleet_time_needs_a_conversion_that_a_gateway_has_signed_for_it() 
         let outcome = Flood::default().accept(Instant(0), signed, &compact, &parameters);
         assert_eq!(outcome.is_ok(), is_accepted);
     }
+}
+
+#[test]
+fn relay_cannot_turn_a_remote_setpoint_into_a_manual_one() {
+    let mut value = build_setpoint(1, MeshTime::from_era(MeshTime::PROVISIONAL_ERA).0);
+    value.is_remote = true;
+    let mut signed = Signed::new(value, &OPERATOR_SECRET);
+    signed.value.is_remote = false;
+    let (compact, parameters) = (
+        CompactSetpoint::new(&signed, &[1]),
+        build_manifest(0).parameters,
+    );
+    let outcome = Flood::default().accept(Instant(0), signed, &compact, &parameters);
+    assert_eq!(outcome, Err(crate::SetpointError::InvalidSignature));
 }

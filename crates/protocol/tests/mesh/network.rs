@@ -226,6 +226,7 @@ impl Network {
             lifetime_ms,
             gateways,
             operator_key,
+            is_remote: false,
         }
     }
 

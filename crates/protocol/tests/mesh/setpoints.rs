@@ -285,7 +285,10 @@ fn superseded_setpoint_does_not_return_when_a_cut_off_gateway_restarts() {
     network.partition(&[6]);
     network.run_for(4.0);
     network.hosts[6] = network.start_host(6);
-    (network.hosts[6].node).restore_command_state(CommandState { confirmed_rank: 2 });
+    (network.hosts[6].node).restore_command_state(CommandState {
+        confirmed_rank: 2,
+        ..Default::default()
+    });
     network.blocked.clear();
     for _ in 0..200 {
         network.run_for(0.05);
@@ -459,4 +462,37 @@ fn only_a_site_that_depends_on_one_neighbor_gets_each_setpoint_twice() {
     });
     assert_eq!(counts[..2], [[1, 1, 1, 2, 1, 1]; 2]);
     assert_eq!(counts[2..], [[2; 6]; 2]);
+}
+
+#[test]
+fn remote_setpoint_from_a_gateway_that_has_missed_a_manual_one_waits_for_the_hand_back() {
+    let mut network = Network::start(build_ring_manifest(6, 3));
+    let submit_remote = |network: &mut Network, sequence| {
+        let setpoint = Setpoint {
+            is_remote: true,
+            ..network.build_setpoint(sequence, -300_000, 30_000)
+        };
+        network.submit_setpoint(8, setpoint);
+    };
+    network.partition(&[2, 3, 8]);
+    network.run_for(4.0);
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
+    network.run_for(1.0);
+    submit_remote(&mut network, 2);
+    network.run_for(1.0);
+    network.blocked.clear();
+    for _ in 0..80 {
+        network.run_for(0.1);
+        assert!(network.hosts.iter().all(|host| host.power >= Power(-1_000)));
+    }
+    network.assert_power(0..6, 600_000);
+    for host in &mut network.hosts[6..] {
+        assert!(host.node.is_control_manual() && !host.node.hand_back_control(0));
+        assert!(host.node.hand_back_control(3));
+    }
+    network.run_for(1.0);
+    network.assert_power(0..6, 600_000);
+    submit_remote(&mut network, 4);
+    network.run_for(1.0);
+    network.assert_power(0..6, -300_000);
 }

@@ -199,6 +199,7 @@ impl<A: Adversary> Testbed<A> {
             lifetime_ms: 30_000,
             gateways: parameters.gateways,
             operator_key: parameters.operator_keys[0],
+            is_remote: false,
         };
         let setpoint = Signed::new(setpoint, &self.operator);
         (self.hosts[SITE_COUNT]

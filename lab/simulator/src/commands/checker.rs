@@ -21,13 +21,14 @@ const TOLERANCE: f64 = 0.01;
 
 type Rule = fn(&History, &Sample) -> Result<(), String>;
 
-const SAMPLE_RULES: [(&str, Rule); 7] = [
+const SAMPLE_RULES: [(&str, Rule); 8] = [
     ("stop_holds", check_stop_holds),
     ("release_ends_stops", check_release_ends_stops),
     ("expired_setpoint", check_expired_setpoints),
     ("refused_setpoint", check_refused_setpoints),
     ("superseded_setpoint", check_superseded_setpoints),
     ("removed_key", check_setpoints_of_removed_keys),
+    ("manual_control", check_manual_control),
     ("setpoint_followed", check_setpoint_is_followed),
 ];
 
@@ -57,6 +58,7 @@ fn describe_command(record: &CommandRecord) -> String {
         Command::Setpoint { power, .. } => format!("setpoint of {} kW", power.0 / 1000),
         Command::Stop => "stop".into(),
         Command::Release => "release".into(),
+        Command::HandBack => "hand-back".into(),
     };
     format!("the {name} of {:.1} s", record.given_s)
 }
@@ -64,6 +66,10 @@ fn describe_command(record: &CommandRecord) -> String {
 /// Whether `later` must win against `earlier`.
 fn precedes(earlier: &CommandRecord, later: &CommandRecord) -> bool {
     earlier.given_s + CONCURRENCY_WINDOW_S < later.given_s
+}
+
+fn is_manual(record: &CommandRecord) -> bool {
+    matches!(record.command, Command::Setpoint { .. }) && !record.is_remote
 }
 
 impl History {
@@ -88,11 +94,12 @@ impl History {
         key.added_s <= record.given_s && end_s < key.removal_signed_s
     }
 
-    /// Yields the commands that were given until `time_s` and may have an effect. A removed key may still stop
+    /// Yields the setpoints, stops and releases that were given until `time_s` and may have an effect. A removed key may still stop
     /// the fleet through a gateway that has missed the removal.
     fn iterate_possible_commands(&self, time_s: f64) -> impl Iterator<Item = &CommandRecord> {
         self.commands.iter().filter(move |record| {
             record.given_s <= time_s
+                && record.command != Command::HandBack
                 && record.outcome != Outcome::Refused
                 && (record.command == Command::Stop || !self.has_removed_key(record))
         })
@@ -101,7 +108,27 @@ impl History {
     /// Yields the commands that must have had their effect at `time_s`.
     fn iterate_effective_commands(&self, time_s: f64) -> impl Iterator<Item = &CommandRecord> {
         (self.commands.iter()).filter(move |record| {
-            record.delivered_s + GRACE_S <= time_s && !self.has_removed_key(record)
+            record.delivered_s + GRACE_S <= time_s
+                && record.command != Command::HandBack
+                && !self.has_removed_key(record)
+        })
+    }
+
+    fn iterate_hand_backs(&self) -> impl Iterator<Item = &CommandRecord> {
+        (self.commands.iter()).filter(|record| {
+            record.command == Command::HandBack && record.outcome != Outcome::Refused
+        })
+    }
+
+    /// Whether, before `record`, a hand-back was delivered after each manual setpoint that may have taken control.
+    fn is_handed_back(&self, record: &CommandRecord) -> bool {
+        let mut setpoints = self
+            .iterate_possible_commands(record.given_s)
+            .filter(|other| is_manual(other));
+        setpoints.all(|manual| {
+            (self.iterate_hand_backs()).any(|hand_back| {
+                precedes(manual, hand_back) && hand_back.delivered_s + GRACE_S <= record.given_s
+            })
         })
     }
 
@@ -259,6 +286,26 @@ fn check_superseded_setpoints(history: &History, sample: &Sample) -> Result<(), 
     })
 }
 
+/// From the delivery of a manual setpoint until a later hand-back, the station commands nothing.
+fn check_manual_control(history: &History, sample: &Sample) -> Result<(), String> {
+    history.check_followed_setpoints(sample, |record, _| {
+        let manual = history
+            .iterate_effective_commands(sample.time_s)
+            .find(|manual| {
+                record.is_remote
+                    && is_manual(manual)
+                    && manual.delivered_s <= record.given_s
+                    && (history.iterate_hand_backs()).all(|hand_back| {
+                        precedes(hand_back, manual) || hand_back.given_s > sample.time_s
+                    })
+            });
+        Some(format!(
+            "although {} has control",
+            describe_command(manual?)
+        ))
+    })
+}
+
 /// [`check_stop_holds`] covers the releases of a removed key.
 fn check_setpoints_of_removed_keys(history: &History, sample: &Sample) -> Result<(), String> {
     history.check_followed_setpoints(sample, |record, _| {
@@ -275,7 +322,9 @@ fn check_setpoint_is_followed(history: &History, sample: &Sample) -> Result<(), 
                 && record.given_s + RESPONSE_DEADLINE_S <= time_s
                 && history.is_calm(record.given_s, time_s)
     };
-    let Some(record) = history.commands.iter().rfind(is_due) else {
+    let mut commands =
+        (history.commands.iter()).filter(|record| record.command != Command::HandBack);
+    let Some(record) = commands.rfind(is_due) else {
         return Ok(());
     };
     let Command::Setpoint { power, hold_s } = record.command else {
@@ -286,6 +335,7 @@ fn check_setpoint_is_followed(history: &History, sample: &Sample) -> Result<(), 
     let total_w: i64 = (sample.batteries.iter().map(|battery| battery.power.0)).sum();
     if (total_w - power.0).abs() as f64 > TOLERANCE * power.0.abs() as f64
         && is_newest
+        && (!record.is_remote || history.is_handed_back(record))
         && time_s < record.given_s + hold_s - MAX_EXPIRY_ERROR_S
         && history.is_calm(time_s, time_s)
         && history.has_valid_key(record, time_s)

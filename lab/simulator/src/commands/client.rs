@@ -27,6 +27,7 @@ impl Client {
         let record = CommandRecord {
             command: plan.command,
             key_index: plan.key_index,
+            is_remote: plan.is_remote,
             given_s: time_base.to_seconds(environment.read_clock()),
             is_connected: plan.outage.is_zero(),
             outcome: Outcome::Unknown,
@@ -37,6 +38,9 @@ impl Client {
         };
         log::debug!("{:.3} s: starting {plan:?}", record.given_s);
         let operator = OperatorClient::with_environment(environment.clone(), secret, parameters);
+        if plan.is_remote {
+            operator.mark_as_remote();
+        }
         let client = Self {
             environment,
             time_base,
@@ -59,6 +63,7 @@ impl Client {
         let (power, duration) = match self.plan.command {
             Command::Setpoint { power, hold_s } => (power, Duration::from_secs_f64(hold_s)),
             Command::Stop => return self.await_order(operator.submit_stop()).await,
+            Command::HandBack => return self.await_order(operator.submit_hand_back()).await,
             Command::Release => return self.await_order(operator.submit_release()).await,
         };
         let hold = if self.plan.is_persistent {

@@ -13,6 +13,7 @@ pub enum Command {
     },
     Stop,
     Release,
+    HandBack,
 }
 
 #[derive(Clone, Debug)]
@@ -20,6 +21,8 @@ pub struct CommandRecord {
     pub command: Command,
     /// Of the operator key that signs it.
     pub key_index: usize,
+    /// Whether its client acts as the IEC 104 station.
+    pub is_remote: bool,
     pub given_s: f64,
     /// Whether the client can connect to a gateway from the start.
     pub is_connected: bool,

@@ -105,7 +105,7 @@ struct ControlRoom {
 
 impl ControlRoom {
     fn apply_step(&mut self, simulation: &mut Simulation, step: &Step) -> Result<()> {
-        let (now, time_base) = simulation.get_time();
+        let (_, time_base) = simulation.get_time();
         match step {
             Step::StartClient(plan) => self.clients.push(Client::start(
                 self.executor.create_environment(plan.clone(), time_base),
@@ -117,11 +117,7 @@ impl ControlRoom {
             &Step::AddKey(key_index) => self.authority.add_key(simulation, key_index)?,
             &Step::RemoveKey(key_index) => self.authority.remove_key(simulation, key_index)?,
             &Step::RekeyGateway(id) => self.authority.rekey_gateway(simulation, id)?,
-            Step::Reboot(ids) => {
-                for &id in ids {
-                    simulation.update_host(id, |host, _| host.clock.reboot(now));
-                }
-            }
+            Step::Reboot(ids) => ids.iter().for_each(|id| simulation.reboot_machine(*id)),
         }
         Ok(())
     }

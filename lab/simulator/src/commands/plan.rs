@@ -36,6 +36,8 @@ const NAMEPLATE: Nameplate = Nameplate {
 pub struct ClientPlan {
     pub command: Command,
     pub key_index: usize,
+    /// Whether it acts as the IEC 104 station.
+    pub is_remote: bool,
     /// The client's `--url`.
     pub gateways: Vec<NodeId>,
     /// Of a request, and of its reply.
@@ -236,7 +238,7 @@ impl Generator {
     fn add_burst_steps(&mut self, burst_s: f64) {
         let mut time_s = burst_s;
         while time_s < burst_s + BURST_LENGTH_S {
-            match self.rng.random_range(0..20) {
+            match self.rng.random_range(0..22) {
                 0..=6 => {
                     let hold_s = choose_item(&[4.0, 20.0, 60.0, 60.0], &mut self.rng);
                     self.add_random_client(time_s, self.build_setpoint(hold_s));
@@ -244,6 +246,7 @@ impl Generator {
                 7..=10 => self.add_random_client(time_s, Command::Stop),
                 11..=15 => self.add_random_client(time_s, Command::Release),
                 16..=18 => self.add_key_change(time_s),
+                20 | 21 => self.add_random_client(time_s, Command::HandBack),
                 _ if time_s + 2.0 < burst_s + BURST_LENGTH_S => {
                     let id = choose_item(&self.gateways, &mut self.rng);
                     self.plan.steps.push((time_s, Step::RekeyGateway(id)));
@@ -292,6 +295,7 @@ impl Generator {
             clock_offset_s: if has_wrong_clock { clock_offset_s } else { 0.0 },
             outage: Duration::ZERO,
             is_persistent: false,
+            is_remote: false,
         }
     }
 
@@ -304,6 +308,7 @@ impl Generator {
         if rng.random_bool(0.15) {
             client.latency = Duration::from_millis(rng.random_range(50..400));
         }
+        client.is_remote = rng.random_bool(0.3);
         client.is_persistent = rng.random_bool(0.3);
         if client.is_persistent && rng.random_bool(0.3) {
             client.outage = Duration::from_secs(rng.random_range(1..10));
@@ -329,11 +334,16 @@ impl Generator {
         self.draw_subset(gateways)
     }
 
-    /// Whatever the burst has left behind, a release and a setpoint must now work.
+    /// Whatever the burst has left behind, a release and a setpoint must now work, and for the station a hand-back.
     fn add_calm_commands(&mut self, time_s: f64) {
-        let commands = [(0.0, Command::Release), (6.0, self.build_setpoint(40.0))];
+        let is_remote = self.rng.random_bool(0.3);
+        let mut commands = vec![(0.0, Command::Release), (6.0, self.build_setpoint(40.0))];
+        commands.extend(is_remote.then_some((0.0, Command::HandBack)));
         for (delay_s, command) in commands {
-            let client = self.build_client(command);
+            let client = ClientPlan {
+                is_remote,
+                ..self.build_client(command)
+            };
             (self.plan.steps).push((time_s + delay_s, Step::StartClient(client)));
         }
     }

@@ -8,8 +8,8 @@ use anyhow::{Context, Result};
 use nexbridge_api::{Acknowledgement, AnchorRequest, Refusal};
 use nexbridge_commands::{AcceptedOrder, UnconfirmedOrder};
 use nexbridge_gateway::view::{
-    DELIVERY_TIMEOUT, FleetView, ORDER_CONFIRMATION_TIMEOUT, VerifiedAnchor, VerifiedOrder,
-    VerifiedSetpoint,
+    DELIVERY_TIMEOUT, FleetView, ORDER_CONFIRMATION_TIMEOUT, VerifiedOrder, VerifiedSetpoint,
+    VerifiedSetting,
 };
 use nexbridge_protocol::Node;
 use nexbridge_types::{Instant, Manifest, Power, SecretKey, SetpointTimes};
@@ -24,6 +24,7 @@ pub enum ProcessState {
 
 enum AcceptedCommand {
     Setpoint(SetpointTimes),
+    Setting,
     Order(AcceptedOrder),
 }
 
@@ -85,10 +86,10 @@ impl Host {
         let wall_time = self.clock.read(now, time_base).wall_time;
         let process = self.wake_process(now);
         if let Role::Gateway(gateway, _) = &mut process.role
-            && let Ok(order) = VerifiedAnchor::new(request, gateway.view.get_parameters())
+            && let Ok(order) = VerifiedSetting::from_anchor(request, gateway.view.get_parameters())
         {
             let (now, node) = (process.clock.read(now), &mut process.event_loop.node);
-            drop((gateway.view).handle_anchor_request(now, node, wall_time, order));
+            drop((gateway.view).handle_setting_request(now, node, wall_time, order));
         }
     }
 
@@ -117,6 +118,12 @@ impl Host {
             let (times, acknowledgement) =
                 view.handle_setpoint_request(now, node, wall_time, request)?;
             (AcceptedCommand::Setpoint(times), acknowledgement)
+        } else if path == "v1/hand-back" {
+            let request = VerifiedSetting::from_hand_back(parse_json(body), view.get_parameters())?;
+            (
+                AcceptedCommand::Setting,
+                view.handle_setting_request(now, node, wall_time, request)?,
+            )
         } else {
             let request = match path {
                 "v1/stop" => VerifiedOrder::from_stop(parse_json(body), view.get_parameters())?,
@@ -155,6 +162,7 @@ impl Host {
                 acknowledgement.holds_command &= elapsed < DELIVERY_TIMEOUT
                     && context.check_delivery(node, times, pending.accepted_at)?;
             }
+            AcceptedCommand::Setting => {}
             AcceptedCommand::Order(order) => {
                 let outcome = context.check_order_delivery(&services.stop, order);
                 if !outcome

@@ -317,17 +317,34 @@ impl<'a> Simulation<'a> {
     }
 
     fn answer_time_alarms(&mut self) {
-        let (now, time_base) = (self.now, self.world.time_base);
-        for status in self.fetch_statuses() {
-            let (wall_time, parameters) = (
-                time_base.read_wall_clock(now, 0.0),
-                &self.world.manifest.parameters,
-            );
-            if let Some(request) = self.operator.sign_anchor(wall_time, parameters, &status) {
-                let id = status.gateway.parse().expect("a status names its gateway");
-                self.update_host(id, |host, _| host.submit_anchor((now, time_base), request));
-            }
+        let wall_time = self.world.time_base.read_wall_clock(self.now, 0.0);
+        if (self.fetch_statuses().iter()).any(|status| Operator::needs_anchor(wall_time, status)) {
+            self.set_fleet_time(0.0);
         }
+    }
+
+    /// Does what `nexbridge fleet set-time --force` does on a machine whose clock is `offset_s` fast.
+    pub fn set_fleet_time(&mut self, offset_s: f64) {
+        let (now, time_base) = (self.now, self.world.time_base);
+        let wall_time = time_base.read_wall_clock(now, offset_s);
+        let statuses = self.fetch_statuses();
+        let Some(request) = Status::select_best(&statuses).and_then(|(_, best)| {
+            (self.operator).sign_anchor(wall_time, &self.world.manifest.parameters, &best)
+        }) else {
+            return;
+        };
+        for status in statuses {
+            let id = status.gateway.parse().expect("a status names its gateway");
+            self.update_host(id, |host, _| {
+                host.submit_anchor((now, time_base), request.clone())
+            });
+        }
+    }
+
+    /// Makes the next start of the killed process `id` follow a reboot of its machine.
+    pub fn reboot_machine(&mut self, id: NodeId) {
+        let now = self.now;
+        self.update_host(id, |host, _| host.clock.reboot(now));
     }
 
     fn renew_setpoint(&mut self) {

@@ -1,7 +1,9 @@
 use super::*;
 use crate::view::tests::build_stops;
-use crate::view::{VerifiedAnchor, VerifiedOrder};
-use nexbridge_commands::{AnchorOrder, MAX_STOP_COUNT, OrderId, Release, StopOrder, StopService};
+use crate::view::{VerifiedOrder, VerifiedSetting};
+use nexbridge_commands::{
+    AnchorOrder, HandBack, MAX_STOP_COUNT, OrderId, Release, StopOrder, StopService,
+};
 use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest, build_setpoint};
 use nexbridge_protocol::{ClockReading, CommandState};
 use nexbridge_types::keys::SignerKey;
@@ -96,10 +98,16 @@ impl Gateway {
             fleet_time,
             operator_key: parameters.operator_keys[0],
         };
-        let order =
-            VerifiedAnchor::new((&Signed::new(order, &OPERATOR_SECRET)).into(), &parameters);
-        let outcome =
-            (self.view).handle_anchor_request(self.now, &mut self.node, FLEET_TIME, order.unwrap());
+        let order = VerifiedSetting::from_anchor(
+            (&Signed::new(order, &OPERATOR_SECRET)).into(),
+            &parameters,
+        );
+        let outcome = (self.view).handle_setting_request(
+            self.now,
+            &mut self.node,
+            FLEET_TIME,
+            order.unwrap(),
+        );
         self.node.handle_timeout(self.now);
         self.view.synchronize_node(self.now, &self.node, FLEET_TIME);
         outcome.err().map(|refusal| refusal.code)
@@ -172,6 +180,7 @@ fn only_the_newest_command_of_an_earlier_era_goes_on() {
         let mut gateway = Gateway::start(ERA);
         gateway.node.restore_command_state(CommandState {
             confirmed_rank: stored_rank,
+            ..Default::default()
         });
         let setpoint = Setpoint {
             sequence,
@@ -224,6 +233,57 @@ fn hold_in_fleet_time_outlasts_a_new_anchor_and_outranks_no_later_command() {
         gateway.now += Duration::from_secs(1);
         let renewal = build_setpoint(sequence + 2, fleet_time.0 + 2_000);
         assert!(gateway.find_refusal(&renewal).is_some());
+    }
+}
+
+#[test]
+fn manual_setpoint_locks_out_remote_ones_until_a_later_hand_back() {
+    let mut gateway = Gateway::start(ERA);
+    let build_remote = |gateway: &Gateway, age_ms| Setpoint {
+        is_remote: true,
+        ..gateway.build_setpoint(age_ms)
+    };
+    assert_eq!(gateway.find_refusal(&build_remote(&gateway, 9_000)), None);
+    assert_eq!(gateway.find_refusal(&gateway.build_setpoint(8_000)), None);
+    for (age_ms, expected_hand_back, expected_setpoint) in [
+        (
+            8_500,
+            Some(RefusalCode::StaleSequence),
+            Some(RefusalCode::ManualControl),
+        ),
+        (
+            -301,
+            Some(RefusalCode::StaleTime),
+            Some(RefusalCode::ManualControl),
+        ),
+        (7_000, None, None),
+    ] {
+        let Setpoint {
+            fleet_id,
+            sequence,
+            operator_key,
+            ..
+        } = gateway.build_setpoint(age_ms);
+        let signed = Signed::new(
+            HandBack {
+                fleet_id,
+                sequence,
+                operator_key,
+            },
+            &OPERATOR_SECRET,
+        );
+        let setting =
+            VerifiedSetting::from_hand_back((&signed).into(), &gateway.view.parameters).unwrap();
+        let outcome =
+            (gateway.view).handle_setting_request(NOW, &mut gateway.node, FLEET_TIME, setting);
+        assert_eq!(
+            outcome.err().map(|refusal| refusal.code),
+            expected_hand_back
+        );
+        assert_eq!(
+            gateway.find_refusal(&build_remote(&gateway, 0)),
+            expected_setpoint
+        );
     }
 }
 

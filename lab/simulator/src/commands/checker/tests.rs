@@ -21,6 +21,7 @@ fn build_record(command: Command, given_s: f64) -> CommandRecord {
     CommandRecord {
         command,
         key_index: 0,
+        is_remote: false,
         given_s,
         is_connected: true,
         outcome: Outcome::Delivered,
@@ -223,4 +224,27 @@ fn calm_fleet_must_follow_a_fresh_setpoint_and_deliver_a_stop() {
         value: None,
     });
     assert_eq!(list_rule_names(&history), NO_RULES);
+}
+
+#[test]
+fn station_commands_nothing_from_a_manual_setpoint_until_a_later_hand_back() {
+    let remote = CommandRecord {
+        is_remote: true,
+        ..build_record(SETPOINT, 20.0)
+    };
+    for (hand_back_s, delivering_rules, idle_rules) in [
+        (9.0, &["manual_control"][..], &[][..]),
+        (12.0, &[], &["setpoint_followed"]),
+    ] {
+        let commands = [
+            build_record(OTHER_SETPOINT, 10.0),
+            build_record(Command::HandBack, hand_back_s),
+            remote.clone(),
+        ];
+        assert_eq!(
+            list_broken_rules(&commands, 35.0, Delivering),
+            delivering_rules
+        );
+        assert_eq!(list_broken_rules(&commands, 35.0, Idle), idle_rules);
+    }
 }
