@@ -408,7 +408,7 @@ impl Device {
         let range = self.permitted_range;
         let learned = range.map(|power| self.estimator.invert_power(power));
         self.profile.map_or(learned, |profile| {
-            learned.clamp_range(range.map(|power| (power - profile.offset_w) / profile.gain))
+            (range.map(|power| (power - profile.offset_w) / profile.gain)).clamp_range(learned)
         })
     }
 
