@@ -45,4 +45,23 @@ Of 60 fresh fleets with random reserves of up to 80% and C-rates of 1, 2 and 4, 
 sustained 110%, five only 90%, and two less. An earlier onset changed none of those counts, and an exponent of 0.75 saved one fleet and
 understated nine more. The old end level was not measured on them. Equal sites get no correction.
 
-The cure is in dispatch: sites on one side of a mean that they cannot reach should share by capacity. The correction could then go.
+## Sharing by capacity beside blocked sites
+
+While any site is blocked, the second knot of the others now holds at least three times their capacity share of the command, weighted by their
+distance from the mean. Each cell counts the fleets, of 60, that cannot sustain 95% of the figure, and then those that sustain 110%.
+
+| First seed | Before | After |
+|---|---|---|
+| 1000, used for tuning | 7, 9 | 0, 14 |
+| 2000, used for tuning | 12, 8 | 2, 8 |
+| 3000 | 10, 6 | 0, 8 |
+| 4000, fresh | 3, 8 | 1, 10 |
+
+| Option | Verdict |
+|---|---|
+| Blocked sites lose their weight in the mean | No gain, alone or in addition |
+| The second share grows with the command | 6 of the 7 remain |
+| Twice the capacity share | Too little where most sites at their reserves are in the band, and so are not counted as blocked |
+| Remove or halve the correction above | Understates 1 to 5 fleets in 60, but overstates 1 to 3 |
+
+The figure still assumes that the mean falls at a constant speed, although it falls faster as sites reach their reserves.

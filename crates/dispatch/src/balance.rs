@@ -64,6 +64,8 @@ pub(crate) struct BalanceInput {
     pub(crate) mean_time_to_band_s: f64,
     /// The share of the fleet's sites that are beyond their safe distance.
     pub(crate) unbalanced_share: f64,
+    /// The share of them that a limit keeps from approaching the mean.
+    pub(crate) blocked_share: f64,
     /// False while the level may be off by half a step of a coarse reading.
     pub(crate) is_level_precise: bool,
     /// Time since the site started to balance.

@@ -26,6 +26,10 @@ const SLOW_APPROACH_TIME_S: f64 = 240.0;
 /// Beyond its safe distance a site may be at the edge of the band, so it moves outward only to serve the
 /// command: with at most this multiple of its capacity share.
 const MAX_OUTWARD_SHARE: f64 = 2.0;
+/// Beside blocked sites, the second knot holds this multiple of a site's share of the command among the free ones. It
+/// falls by a factor of e for each of these distances by which the site is ahead of the mean.
+const FREE_SHARE_GAIN: f64 = 3.0;
+const FREE_SHARE_DISTANCE_PERCENT: f64 = 5.0;
 /// The end distances of the two inner knots fall by this many points per unit of the logarithm of the
 /// mean capacity over the site's own, because the same energy moves a small site further.
 const SIZE_WEIGHTS_PERCENT: [f64; 2] = [0.25, 0.5];
@@ -72,10 +76,23 @@ fn compute_inner_knots(input: &BalanceInput, bias: f64, sign: f64) -> [f64; 2] {
         let power = interpolate(shares[index], spares[index], weight);
         interpolate(power, shares[0], protection)
     });
+    let second = compute_free_share(input, sign).map_or(second, |share| second.max(share));
     [
         first,
         second.max(first).max(-compute_max_retained_power(input)),
     ]
+}
+
+/// Returns the least power of the second knot in the direction of `sign`, if that is the command's and sites are blocked.
+///
+/// Blocked sites hold the mean back, so the others are all on one side of it and would yield at that knot. Beyond it they
+/// would share the command by their ratings, and the fastest would reach their limits first.
+fn compute_free_share(input: &BalanceInput, sign: f64) -> Option<f64> {
+    let share = sign * input.mean_speed * SECONDS_PER_POINT_AT_1C * input.capacity;
+    // A difference of levels has the same effect however far the blocked sites have moved the mean.
+    let weight = (sign * input.distance / FREE_SHARE_DISTANCE_PERCENT).exp();
+    (share > 0.0 && (f64::MIN_POSITIVE..1.0).contains(&input.blocked_share))
+        .then(|| FREE_SHARE_GAIN * share * weight / (1.0 - input.blocked_share))
 }
 
 /// Returns the balancing power that a site may keep at the second knot. Beyond that knot every site moves toward
@@ -177,6 +194,7 @@ mod tests {
                 absorbable_power: None,
                 mean_time_to_band_s: 60.0,
                 unbalanced_share: 1.0,
+                blocked_share: 0.0,
                 is_level_precise: true,
                 elapsed_s: 10.0,
                 slew_rate: 1e5,

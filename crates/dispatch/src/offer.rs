@@ -324,6 +324,10 @@ impl FleetTotals {
         f64::from(self.get_unbalanced_count()) / f64::from(self.get_site_count().max(1))
     }
 
+    pub(crate) fn get_blocked_share(&self) -> f64 {
+        f64::from(self.lanes[BLOCKED_COUNT_LANE].max(0)) / f64::from(self.get_site_count().max(1))
+    }
+
     pub(crate) fn get_curve(&self) -> Curve {
         FlowScale::from_totals(self).decode_curve(&self.lanes, self.unit)
     }

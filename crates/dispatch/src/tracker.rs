@@ -213,6 +213,7 @@ mod tests {
             absorbable_power: None,
             mean_time_to_band_s: 60.0,
             unbalanced_share: 1.0,
+            blocked_share: 0.0,
             is_level_precise: true,
             elapsed_s: 50.0,
             slew_rate: 1e4,

@@ -353,3 +353,16 @@ fn seed_that_passes_on_0_3_0_meets_the_deadline() {
 fn seed_that_passes_on_0_3_0_has_truthful_status() {
     assert_rule_holds_in_campaign(Campaign::General, &[73_000_098], "truthful_status");
 }
+
+#[test]
+#[should_panic(expected = "truthful_status")]
+fn status_states_the_power_while_a_lower_cap_takes_effect() {
+    let seeds = [92_000_088, 92_000_243, 92_000_418];
+    assert_rule_holds_in_campaign(Campaign::Limits, &seeds, "truthful_status");
+}
+
+#[test]
+#[should_panic(expected = "islands_idle")]
+fn capped_island_cancels_the_offsets_of_its_inverters() {
+    assert_rule_holds_in_campaign(Campaign::Limits, &[92_000_867], "islands_idle");
+}

@@ -71,6 +71,7 @@ impl Controller {
             effective_site_count: totals.map_or(1.0, FleetTotals::get_effective_site_count),
             mean_time_to_band_s: totals.map_or(0.0, FleetTotals::get_mean_time_to_band_s),
             unbalanced_share: totals.map_or(0.0, FleetTotals::get_unbalanced_share),
+            blocked_share: totals.map_or(0.0, FleetTotals::get_blocked_share),
             is_level_precise: self.device.is_level_precise(),
             elapsed_s: (now - self.balancing_since).as_secs_f64(),
             slew_rate: compute_rate(0.0),

@@ -139,11 +139,19 @@ fn figure_is_within_a_tenth_with_random_reserves() {
     }
 }
 
-/// The sites that are at their reserves hold the mean back, so the others share the command by their ratings.
+/// The sites that are at their reserves hold the mean back, so the others must not share the command by their ratings.
+#[test]
+fn fastest_sites_do_not_empty_early_beside_reserves() {
+    for seed in [1_013, 1_022, 1_059] {
+        let sites = generate_sites_with_reserves(seed);
+        assert!(is_sustained(&sites, 0.95), "seed {seed}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "95% of the figure is not sustained")]
-fn known_issue_fastest_sites_empty_early_beside_reserves() {
-    for seed in [1_013, 1_022, 1_059] {
+fn known_issue_rare_fleets_with_reserves_fall_short() {
+    for seed in [2_008, 2_042, 4_044] {
         let sites = generate_sites_with_reserves(seed);
         assert!(
             is_sustained(&sites, 0.95),
