@@ -191,3 +191,21 @@ fn cap_holds_through_random_faults() {
     });
     assert_eq!(summary.unwrap().seed_count, 16);
 }
+
+/// The overdrive of such a step would oppose the command, and so must stay within the site's share.
+#[test]
+#[should_panic(expected = "calm_tolerance")]
+fn known_issue_cap_slows_a_step_toward_zero() {
+    let mut scenario = build_scenario(30.0, &[(0.0, Some(0.0))]);
+    for site in &mut scenario.sites {
+        site.initial_soc_percent = 50.0;
+    }
+    scenario.setpoints = Vec::from([(0.0, -9_000_000), (20.0, -100_000)].map(
+        |(time_s, power_w)| SetpointRow {
+            time_s,
+            power: Power(power_w),
+        },
+    ));
+    let traces = start_simulation(&scenario).finish().traces;
+    assert_passes(&check_promises(&scenario, &traces), "calm_tolerance");
+}
