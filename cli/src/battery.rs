@@ -26,7 +26,7 @@ pub struct Arguments {
     /// The first of the consecutive ports, one per 247 sites; port 0 selects ephemeral ports
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
-    /// Write power.csv and batteries.csv to this directory
+    /// Write power.csv, gross_power.csv and batteries.csv to this directory
     #[arg(long, value_name = "DIRECTORY")]
     output: Option<PathBuf>,
     /// Whole seconds between the rows of one site in batteries.csv

@@ -13,8 +13,8 @@ const SNAPSHOTS: &str = "snapshots";
 const SEGMENTS: &str = "segments";
 const SUBDIRECTORY_NAMES: [&str; 4] = [FLEET, LOGS, SNAPSHOTS, SEGMENTS];
 /// The files of an earlier run that would otherwise outlast a failure of this one.
-const RESULT_FILE_NAMES: &str = "power.csv batteries.csv setpoints.csv limits.csv faults.csv stalls.csv \
-    gateway_links.csv status.jsonl records.csv statements.csv headers.csv saves.csv resources.csv \
+const RESULT_FILE_NAMES: &str = "power.csv gross_power.csv batteries.csv setpoints.csv limits.csv faults.csv \
+    stalls.csv gateway_links.csv status.jsonl records.csv statements.csv headers.csv saves.csv resources.csv \
     run.json report.json report.html capture.pcap";
 
 /// Locked against concurrent runs until it is dropped.

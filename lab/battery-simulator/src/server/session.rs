@@ -5,7 +5,7 @@ use super::shard::TraceSchedule;
 use crate::control::Command;
 use crate::{LimitViolations, POWER_SAMPLE_INTERVAL};
 use nexbridge_scenario::FileError;
-use nexbridge_scenario::traces::{BatteryRow, PowerRow, TraceWriter};
+use nexbridge_scenario::traces::{BatteryRow, GrossPowerRow, PowerRow, TraceWriter};
 use nexbridge_types::{Instant, NodeId};
 use std::io;
 use std::num::NonZeroU32;
@@ -23,7 +23,7 @@ const MAX_ORIGIN_DELAY: Duration = Duration::from_secs(86_400);
 
 #[derive(Clone, Debug)]
 pub struct TraceOptions {
-    /// An existing directory for `power.csv` and `batteries.csv`.
+    /// An existing directory for `power.csv`, `gross_power.csv` and `batteries.csv`.
     pub output_directory: PathBuf,
     /// Seconds between the rows of one site in `batteries.csv`.
     pub row_interval_s: NonZeroU32,
@@ -47,6 +47,7 @@ pub enum SessionError {
 
 struct TraceFiles {
     power: TraceWriter<PowerRow>,
+    gross_power: TraceWriter<GrossPowerRow>,
     batteries: TraceWriter<BatteryRow>,
     row_interval: Duration,
     /// Present after the start command.
@@ -92,6 +93,7 @@ impl<'a> Session<'a> {
         let create_files = |options: TraceOptions| -> Result<_, FileError> {
             Ok(TraceFiles {
                 power: TraceWriter::create(&options.output_directory)?,
+                gross_power: TraceWriter::create(&options.output_directory)?,
                 batteries: TraceWriter::create(&options.output_directory)?,
                 row_interval: Duration::from_secs(options.row_interval_s.get().into()),
                 schedule: None,
@@ -197,6 +199,7 @@ impl<'a> Session<'a> {
     fn write_traces(&mut self, time: Instant) -> Result<(), FileError> {
         let Some(TraceFiles {
             power,
+            gross_power,
             batteries,
             schedule: Some(schedule),
             ..
@@ -232,6 +235,9 @@ impl<'a> Session<'a> {
         battery_rows
             .iter()
             .try_for_each(|row| batteries.write_row(row))?;
+        (power_rows.iter().filter_map(PowerRow::to_gross_row))
+            .try_for_each(|row| gross_power.write_row(&row))?;
+        gross_power.flush()?;
         power.flush()?;
         batteries.flush()
     }

@@ -25,7 +25,7 @@ const RINGING_TIME_S: f64 = 3.0;
 /// Sites round their powers to whole watts, and each lane to its unit.
 const ROUNDING_W_PER_SITE: f64 = 2.0;
 
-/// The time and the circulating power of each sample of `power.csv` or, if that lacks it, of `batteries.csv`.
+/// The time and the circulating power of each sample of `gross_power.csv` or, if that is incomplete, of `batteries.csv`.
 fn list_samples(run: &Run) -> Vec<(f64, f64)> {
     let samples = run.power.iter().map(|row| {
         Some((

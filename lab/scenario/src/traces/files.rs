@@ -1,6 +1,6 @@
 //! Readers and writers of the files of an output directory.
 
-use super::{LedgerRows, StatusRow, TraceRow, Traces};
+use super::{GrossPowerRow, LedgerRows, PowerRow, StatusRow, TraceRow, Traces};
 use crate::{Scenario, read_faults, read_limits, write_faults, write_limits};
 use nexbridge_tables::error::{FileError, WithPath};
 use nexbridge_tables::input;
@@ -143,6 +143,9 @@ impl Traces {
                 serde_json::from_slice(&fs::read(path).with_path(path)?).with_path(path)
             })?,
         };
+        for (row, gross) in (traces.power.iter_mut()).zip(read_rows::<GrossPowerRow>(directory)?) {
+            row.gross_power_w = (gross.time_s == row.time_s).then_some(gross.gross_power_w);
+        }
         traces
             .power
             .sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
@@ -159,11 +162,13 @@ impl Traces {
     pub fn save(&self, directory: &Path) -> Result<(), FileError> {
         fs::create_dir_all(directory).with_path(directory)?;
         write_rows(directory, &self.power)?;
+        let gross_rows = self.power.iter().filter_map(PowerRow::to_gross_row);
+        write_rows(directory, &Vec::from_iter(gross_rows))?;
         write_rows(directory, &self.batteries)?;
         self.save_without_battery_traces(directory)
     }
 
-    /// Writes every file except `power.csv`, `batteries.csv` and the report.
+    /// Writes every file except `power.csv`, `gross_power.csv`, `batteries.csv` and the report.
     pub fn save_without_battery_traces(&self, directory: &Path) -> Result<(), FileError> {
         input::write_setpoints(&directory.join("setpoints.csv"), &self.setpoints)?;
         write_limits(&directory.join("limits.csv"), &self.limits)?;

@@ -9,8 +9,8 @@ pub use nexbridge_settlement::rows::{
     Decimal, HeaderRow, LedgerRows, Money, RecordRow, RecordState, SaveRow, StatementRow, WattHours,
 };
 pub use rows::{
-    BatteryRow, ExclusionKind, ExclusionRow, OffsetRow, OpeningRow, PowerRow, ResourceRow,
-    RunFigures, StatusRow, TraceRow,
+    BatteryRow, ExclusionKind, ExclusionRow, GrossPowerRow, OffsetRow, OpeningRow, PowerRow,
+    ResourceRow, RunFigures, StatusRow, TraceRow,
 };
 
 use crate::{Fault, LimitRow, SetpointRow};

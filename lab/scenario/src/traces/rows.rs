@@ -32,14 +32,33 @@ macro_rules! trace_row {
     };
 }
 
-trace_row! { "power.csv",
-    /// The sum over all battery models, every 10 ms.
-    PowerRow {
-        time_s: f64,
-        total_power_w: f64,
-        /// The sum of the magnitudes. A run on several hosts has none.
-        gross_power_w: Option<f64>,
+/// A row of `power.csv`: the sum over all battery models, every 10 ms.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PowerRow {
+    pub time_s: f64,
+    pub total_power_w: f64,
+    /// From the [`GrossPowerRow`] of the same time. A run on several hosts has none.
+    #[serde(skip)]
+    pub gross_power_w: Option<f64>,
+}
+
+impl TraceRow for PowerRow {
+    const FILE_NAME: &'static str = "power.csv";
+    const HEADER: &'static str = "time_s,total_power_w";
+}
+
+impl PowerRow {
+    pub fn to_gross_row(&self) -> Option<GrossPowerRow> {
+        Some(GrossPowerRow {
+            time_s: self.time_s,
+            gross_power_w: self.gross_power_w?,
+        })
     }
+}
+
+trace_row! { "gross_power.csv",
+    /// The sum of the magnitudes of the powers in each [`PowerRow`].
+    GrossPowerRow { time_s: f64, gross_power_w: f64, }
 }
 
 trace_row! { "batteries.csv",
