@@ -47,3 +47,30 @@ The demands use a topic, and so cost nothing without a cap.
 | Balancing started 26 s late under a generous cap | The start ramp had passed while the share was zero | It starts again when the envelope opens: 16 s |
 | On paper: `delivered` although an island's timed limit could end | A site counted as informed with any limit | Only a standing limit counts |
 | 1.5% beyond the cap after a battery had ignored its setpoints for 2 s | Its site had learned a gain that was 10% too low | Writes keep to the envelope under the commissioned gain too |
+| A cap of 0 W was exceeded by 142 W | The learned and the commissioned gain gave ranges that did not overlap | The commissioned one wins |
+
+## Results
+
+Seconds until 50 simulated sites are balanced, in one run each. The central dispatcher has the same cap. Sites know only their offset levels.
+
+| Cap | Sites | Central, true levels | Central, offset levels |
+|---|---|---|---|
+| 2 MW, at a command of zero | 995 | 559 | 1,007 |
+| 2 MW, under a varying command | 817 | 444 | 792 |
+| 0.2 MW | 493 | 194 | 462 |
+| 10 MW, in two fleets | 475, 150 | 377, 48 | 442, 155 |
+
+Ideal inverters use over 99% of the cap, and field inverters about 94%. Without a cap, two runs had the same power traces as before, and 0.7 to 2% more traffic.
+
+Of 1,000 fresh runs of `--random-faults 92000000-92000999 --limits`, half with field inverters, one exceeded the cap: the last row of the previous section.
+65 broke another rule. On 400 seeds that were used for tuning, 31 did with caps and 27 without.
+
+## Open
+
+- No command is timed at 50 or 4,000 sites, and no large capped fleet is simulated. Among 20 simulated sites, a cap is `delivered` after 5 to 6 s.
+  A share of a small cap among 100,000 sites may round to zero lane units.
+- `privacy audit --observer member --cap` has no result yet. A run with 75 sites needs over 20 CPU-minutes.
+- The random faults have no timed limits.
+- One absent site keeps a first cap `partial`, because gateways count the informed sites and do not list them. They forget the count when they restart.
+- Releases are never deleted, at about 500 bytes each.
+- A zone's limit is a new `LimitKind` in the same register. Its demands need a topic.
