@@ -454,6 +454,26 @@ fn gateways_of_release_0_3_0_migrate_to_the_same_log_with_their_certified_receip
 }
 
 #[test]
+fn rebuilt_log_of_release_0_3_0_gives_the_same_receipts_after_its_migration() {
+    let directory = extract_fixture("release-0.3.0-rebuilt");
+    // The second pass has only the new files.
+    for _ in 0..2 {
+        let mut pool = open_pool(directory.path());
+        assert!(pool.list_files().len() > 2);
+        for period in 0..5 {
+            let page = fs::read(directory.path().join(format!("expected/{period}"))).unwrap();
+            let (expected, _): (Vec<AcknowledgedReceipt>, Option<NodeId>) = decode(&page).unwrap();
+            assert_eq!(expected.len(), 5);
+            assert!(
+                list_period_receipts(&mut pool, period) == Some(expected),
+                "period {period}"
+            );
+        }
+        files::remove_files(&directory.path().join("settlement/archive"), "sqlite", &[]).unwrap();
+    }
+}
+
+#[test]
 fn disk_stays_current_across_a_rekey_but_its_backup_does_not() {
     let [memory, directory, backup] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let open_store = |path: &Path, key_byte| {
