@@ -1,5 +1,7 @@
 # Gather or diffuse
 
+[A third `diffuse`](ratio-under-churn.md) has replaced both designs below.
+
 ## The second `diffuse`
 
 The first one, below, waited for every link in each of 64 exchanges. The second runs the [mixing engine](ratio-consensus.md)

@@ -1,5 +1,7 @@
 # One mixing engine, and the mean by ratio consensus
 
+[Overlapping instances](ratio-under-churn.md) have since replaced the schedule, the limits of agreement and the example's constants below.
+
 ## Problem
 
 The cooperative asked for masked ratio consensus. The first release sent no weight and held no ratio: setting

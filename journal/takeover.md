@@ -98,4 +98,3 @@ A hold that leaks gives 1.6. That run had only 60 sites. The default audit of li
   Dropping the second rule removed an excess of 19% after a gateway's crash, but doubled a setpoint that follows a split.
 - A crash of a site that is no gateway's neighbor is not dated, so the fleet lacks its share for up to a period.
 - Sites that die just after a setpoint without having heard it leave the fleet short until their hold ends.
-- `diffuse` still has its own lease path.
