@@ -152,3 +152,8 @@ Four mass faults are too few for a p99, and none was a partition. The simulator 
 | P1 | Passes without the rule `calm_tolerance` | Fails that rule in all three |
 
 A slowest response of several seconds is a late excursion from the tolerance, and was not traced in either version.
+
+## 40,000 sites with receipts out of the log
+
+**Question.** Do slow hosts still take the fleet to 0 W, now that lost sites hold and stalling ones move their power into reserve? And do inlets and claims
+leave enough room for 100,000 sites? The simulator has no stolen time, and the rig on a few cores measures those cores. The cluster is that of the last run of this size.
