@@ -1,4 +1,4 @@
-//! A healthy meter under commands that reverse about as often as the site reads it.
+//! A healthy meter under commands that change between two readings.
 
 use super::*;
 use nexbridge_types::{Energy, Nameplate, Power};
@@ -6,15 +6,19 @@ use nexbridge_types::{Energy, Nameplate, Power};
 const RATING_W: i64 = 1_000_000;
 const CAPACITY_WH: i64 = 1_500_000;
 
-/// Reads a square wave once a second, asserts that the totals are exact, and counts the readings that are estimates.
-fn count_estimates(spacing_ms: u64) -> usize {
+fn create_meter() -> (Meter, Limits) {
     let limits = Limits::new(&Nameplate {
         capacity: Energy(CAPACITY_WH),
         max_charge: Power(RATING_W),
         max_discharge: Power(RATING_W),
     });
     let baseline = Sample::new(FleetTime(0), Registers::default(), MaskedCharge(0));
-    let mut meter = Meter::new(baseline, limits);
+    (Meter::new(baseline, limits), limits)
+}
+
+/// Reads a square wave once a second, asserts that the totals are exact, and counts the readings that are estimates.
+fn count_estimates(spacing_ms: u64) -> usize {
+    let (mut meter, limits) = create_meter();
     let (mut energies_wh, mut estimate_count) = ([0.0_f64; 2], 0);
     for time_ms in 0..120_000 {
         let is_charging = time_ms / spacing_ms % 2 == 1;
@@ -52,4 +56,19 @@ fn reversals_at_most_once_a_second_are_no_estimate() {
 #[should_panic(expected = "exact counts are marked")]
 fn known_issue_reversals_between_two_readings_are_no_estimate() {
     assert_eq!(count_estimates(500), 0, "exact counts are marked");
+}
+
+#[test]
+#[should_panic(expected = "exact counts are marked")]
+fn known_issue_first_power_of_a_new_meter_is_no_estimate() {
+    let (mut meter, limits) = create_meter();
+    // The registers have counted less than 1 Wh.
+    for (time_ms, power_w) in [(1_000, 0), (1_080, 71_300)] {
+        let reading = BatteryReading {
+            power: Power(power_w),
+            ..BatteryReading::default()
+        };
+        meter.handle_reading(FleetTime(time_ms), &reading, MaskedCharge(0), limits);
+    }
+    assert!(!meter.is_estimating(), "exact counts are marked");
 }
