@@ -522,8 +522,9 @@ fn first_signed_renewal_has_the_rank_of_its_command_and_later_ones_keep_it() {
 #[test]
 fn burst_of_unaccepted_lines_keeps_its_order_and_outranks_no_later_command() {
     let runtime = Runtime::new().unwrap();
-    let fail: Script = |_| (Duration::ZERO, Err(RefusalCode::Unavailable));
-    let (operator, _) = start_gateways(&runtime, &[fail]);
+    let fail = post(async || ErrorResponse(build_refusal(RefusalCode::Unavailable, 0)));
+    let router = axum::Router::new().route("/v1/setpoints", fail);
+    let operator = start_routers(&runtime, [router].into_iter());
     runtime.block_on(operator.request_best_status()).unwrap();
     let (given_at, given_rank) = (read_clock(), (read_mesh_time_ms() + 1) * 1000);
     let start_line = |power_w| operator.start_persistent_hold(Power(power_w), LIFETIME, given_at);
