@@ -1,4 +1,4 @@
-"""Signs a setpoint, a stop, a limit and their releases with no project code, in the format of docs/http-api.md."""
+"""Signs every kind of command with no project code, in the format of docs/http-api.md."""
 
 from pathlib import Path
 
@@ -14,7 +14,11 @@ def encode_varint(value: int) -> bytes:
 
 
 def sign_command(
-    key: Ed25519PrivateKey, kind: str, fleet_id: str, fields: dict[str, int]
+    key: Ed25519PrivateKey,
+    kind: str,
+    fleet_id: str,
+    fields: dict[str, int],
+    is_remote: bool = False,
 ) -> dict[str, object]:
     public_key = key.public_key().public_bytes_raw()
     unsigned_values = [
@@ -26,10 +30,12 @@ def sign_command(
         + bytes.fromhex(fleet_id)
         + b"".join(map(encode_varint, unsigned_values))
         + public_key
+        + (b"\1" if is_remote else b"")
     )
     return {
         "fleet_id": fleet_id,
         **fields,
+        **({"is_remote": True} if is_remote else {}),
         "operator_key": public_key.hex(),
         "signature": signature.hex(),
     }
@@ -181,3 +187,24 @@ def test_independently_signed_commands_are_delivered(tmp_path: Path) -> None:
             "/v1/limits/release", sign_limit_release(key, fleet_id, limit_ids)
         )
         assert fleet.fetch_status()["limits"] == []
+
+        status = fleet.fetch_status()
+        assert status["control"] == "manual"
+        hand_back = {"sequence": status["ticket"]["mesh_time_ms"] * 1000}
+        fleet.fetch_path(
+            "/v1/hand-back",
+            sign_command(key, "hand-back", status["fleet_id"], hand_back),
+        )
+        wait_until(
+            "control is remote", lambda: fleet.fetch_status()["control"] == "remote"
+        )
+        status = fleet.fetch_status()
+        setpoint["issued_at_ms"] = status["ticket"]["mesh_time_ms"]
+        setpoint["sequence"] = setpoint["issued_at_ms"] * 1000
+        setpoint["power_w"] = -power_w
+        request = sign_command(
+            key, "setpoint", status["fleet_id"], setpoint, is_remote=True
+        )
+        fleet.fetch_path("/v1/setpoints", request)
+        fleet.wait_for_power(-power_w)
+        assert fleet.fetch_status()["control"] == "remote"
