@@ -121,3 +121,47 @@ so it stays. The reads of an empty socket are 7 to 11% of the system calls, and 
 No cost was removed, so the demo became smaller. With 125 sites per core, release 0.3.0 had a p99 of 0.31 to 0.37 s for 4,000 sites, and P1 now allows
 a calm setpoint 0.3 s. 500 sites on 4 cores took up to 0.22 s in 3 setpoints, and 250 sites up to 0.19 s in 7, with P1 to P3 held.
 The default is now 64 sites per core. It has not been run on 32 idle cores.
+
+## Why a machine does not serve more sites
+
+**No large cost was removed.** All runs here have balanced sites on 4 cores of a virtual machine whose other cores were saturated, and are single runs.
+Equal runs differ by about 5% in CPU time and 10 ms in the mean response.
+
+With 750 sites and a reversal every 2 s, the cores are half busy. The sites take 75% of that, the network emulator 15%, the batteries 6% and settlement 3%.
+A site's main thread, by `perf` with call graphs:
+
+| Part | Share |
+|---|---|
+| Sleeping and waking: `epoll_wait`, the timer, the clock | About 20% |
+| The battery driver, half of it in the kernel's TCP send | 20% |
+| Epochs, without signatures | About 13% |
+| Sending and receiving datagrams, in the kernel | 12% |
+| Encryption, frames and links | About 12% |
+| Signatures: two leases a second, and the setpoints | 8% |
+| The controller | 5% |
+
+The load comes in bursts. Per site, with the rig, the renewal of the revert timers takes 0.3 ms, and the epoch that follows it 0.7 ms. A setpoint takes about 1 ms more.
+One that meets both needs 2 ms per site within P1's 0.3 s, **so 150 sites per core are the limit even with perfect scheduling**, and 6,000 sites on 32 cores are 188.
+At 125 sites per core, the responses have two modes: 0.18 to 0.22 s, and 0.26 to 0.31 s with an overshoot of 4 to 9% when late pulses meet an epoch.
+
+| Option | CPU per site (%) | Mean response (ms) | Verdict |
+|---|---|---|---|
+| None, 500 sites, a reversal every 1.27 s | 0.218, 0.225 | 218, 223 | The second run of this and the next row has the batteries' tick |
+| No read of the scale factor before a write | 0.187, 0.198 | 184, 186 | Not adopted. The machine is also 13 to 27% less busy |
+| The batteries answer once per 0.5 ms, so that no sender wakes them | +3 to +6% | +2 to +5 | No gain |
+| A scheduler slice of 0.1 ms for the sites, to approach first-come order | 0.218, 0.216 against 0.230, 0.227 | 214, 219 against 220, 219 | Within the noise, and it doubled the emulator's timing error |
+| The 1,181 functions of a profile linked next to each other, 750 sites | 0.154 against 0.164 | | Not worth a list of symbols that each change outdates |
+| The poll at a pulse's end only at every eighth step | Not timed | | Adopted. It removes one of about three polls per reversal |
+
+SunSpec declares `WSet_SF` static, so a conforming device needs no read, and `fixed_scale` omits it. It stays the default because a device that changes the factor would
+otherwise get ten times its power for one write. That read is the largest cost that a decision, and no redesign, would remove.
+
+The [new pulses](overdrive.md#a-deadbeat-step-from-the-times-of-the-writes) and [copies](setpoint-flood.md#a-copy-on-request) lowered the mean response at 500 sites from 229 and 247 ms to 220 and 219 ms.
+They raised the CPU time from 0.210 and 0.213% to 0.230 and 0.227%, and the datagrams by 4 to 8%, before the polls were thinned.
+
+### Open
+
+- About 4 of an epoch's 5 offers wake a site that can do nothing until the last one. A second socket for them, read once, would save an estimated 10%. It needs
+  kernel timestamps, the same deferral in the simulator, and adds some milliseconds to every epoch, so it must be judged under faults.
+- A renewal with an unchanged power could write only the timer, in one exchange instead of two. Commissioning would have to prove that this restarts the timer, and
+  sites would have to leave their power unchanged more often than they do.

@@ -68,3 +68,12 @@ Each of these changes the protocol, and none was built:
 - Only the lower id initiates a link's first handshake, and the static exchange is cached: 12 exchanges become 8.
 - The first 8 round-trip samples ride on other frames, instead of 48 requests per site.
 - A site announces its distance to a gateway once its links are up, instead of after each of them.
+
+## One disk for all sites
+
+500 sites on 4 cores are up after 6 to 8.5 s with their files in memory, so the density alone does not explain 14 s for 4,000 on 32 cores. Each ledger thread
+calls `fsync` 9 to 15 times for its schema, its opening receipt and its replicas, and the disk does not grow with the cores. The demo therefore keeps its temporary
+files in memory. That is an inference: my one run of 4,000 sites starved beside other jobs, and showed nothing.
+
+Of 57 ms of CPU time per site in the first 11 s of 750 sites, about 20 are the steady cost of that time. No part of the rest is large: 14 ms for settlement's
+threads with the gateways' work, 5 for key exchanges and signatures, and 3 for the runner's commissioning.
