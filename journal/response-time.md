@@ -173,3 +173,27 @@ Seed 402 has the slowest save of both releases. A crash during the clearing, who
 
 P1 to P3 passed in these four. Both runs of seed 602 exceeded my timeout of 140 s, probably because the fleet needed a second start.
 One pair on a quiet host cannot tell whether the later commit is slower; it may cost 6% more CPU.
+
+## The calm response at 4,000 simulated sites
+
+At `a40cd63c`, on fresh seeds, with `--pattern reversal --spacing 2.03 --duration 203 --settlement-interval 65 --crash-period 60`. The mobile run lasted
+only 41 s, without a crash or a settlement. [Overdrive](overdrive.md), [the flood](setpoint-flood.md) and [the lag's fit](lag-fit.md) give each change's own gain.
+
+| Condition, seeds | Setpoints | p50, p99, slowest (s) | Required p99; aim | Largest overshoot | Promises |
+|---|---|---|---|---|---|
+| Ideal inverters, 43101 | 100 | 0.15, 0.15, 0.16 | 0.15; 0.11 | 0.06% | P1 to P4 pass |
+| The grid's links, 43131 and 43132 | 100 each | 0.17, 0.19, 0.20 | 0.21; 0.16 | 0.06% | P1 to P4 pass |
+| Mobile links, 43113 | 20 | 0.51, 0.55, 0.55 | 0.55; 0.46 | 0.03% | P1 and P4 pass |
+| Field inverters, 43121 | 100 | 0.24, **1.62**, 1.67 | 0.30; 0.17 | 1.04% | **P1 fails** `calm_tolerance` |
+
+The field inverters' three slow responses are all in the first 10 s, while balancing ramps up and the power is just over 1% off, over a second after a setpoint.
+The other responses take at most 0.26 s. `df7d0591` fails the same rule on that seed's sites, by 1.5%. The cause was not traced; seed 43013 stays within 0.5%.
+
+The aims need an excess of 50% and more at every site, which a crash during the pulse forbids, or a mesh of fewer hops.
+
+### Open
+
+- The central dispatcher's sites use the new controller, but the comparison was not run again.
+- On an overloaded host, a site now makes two to four writes per setpoint, where it used to end overdrive and make one. A limit of two pulses, or no correction
+  with a small excess, would save some. Neither was timed.
+- A paced device's false warning of an estimated bill did not appear in seven starts, with pauses of 0.3 and 1 s, commissioned or not.
