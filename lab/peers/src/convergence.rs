@@ -35,7 +35,7 @@ pub fn extract_remaining_mesh(scenario: &Scenario) -> Scenario {
 }
 
 /// Returns the exchanges until every site's estimate of the summed capacity is within
-/// `relative_error`, or `None` after `MAX_EXCHANGE_COUNT`. As with `finish = "diffuse"`, one site
+/// `relative_error`, or `None` after `MAX_EXCHANGE_COUNT`. One site
 /// starts with all of the weight. `seed` selects that site and the losses.
 pub fn count_exchanges(
     mesh: &Scenario,
