@@ -7,7 +7,9 @@ use nexbridge_ledger::export::{
 use nexbridge_ledger::verify::Audit;
 use nexbridge_ledger::{Findings, FleetKeys};
 use nexbridge_settlement::Counterparty;
+use nexbridge_settlement::merkle::{build_path, hash_leaf};
 use nexbridge_types::manifest::{RevisionKind, RevisionRecord};
+use nexbridge_types::signed::sign_bytes;
 use nexbridge_types::{NodeId, SecretKey};
 use std::fs::{self, File};
 use std::ops::RangeInclusive;
@@ -173,6 +175,52 @@ fn weight_that_the_gateways_have_not_signed_is_named() {
     assert_problem(
         &verify_ledgers(&books),
         "site 2, receipt 2, interval 1: its weight is 1 kWh, but the gateways have signed 2000 kWh",
+    );
+}
+
+/// Certifies the acknowledgements of each sequence under one Merkle root.
+fn certify_in_batches(books: &mut Books) {
+    let gateway_secret = books.fleet.secrets.last().unwrap();
+    for sequence in 0..books.entries[0].len() {
+        let entries = books
+            .entries
+            .iter_mut()
+            .map(|entries| &mut entries[sequence]);
+        let mut batch = Vec::from_iter(entries.filter_map(|entry| entry.acknowledgement.as_mut()));
+        let leaves = Vec::from_iter(
+            batch
+                .iter()
+                .map(|certified| hash_leaf(&certified.to_signed_bytes())),
+        );
+        for (index, certified) in batch.iter_mut().enumerate() {
+            certified.path = build_path(&leaves, index);
+            certified.signatures =
+                vec![(0, sign_bytes(&certified.to_signed_bytes(), gateway_secret))];
+        }
+    }
+}
+
+#[test]
+fn site_that_edits_the_weight_in_its_batch_certificate_is_named() {
+    let mut books =
+        build_example(|index, clearing| clearing.misweighted_site = (index == 1).then_some(2));
+    certify_in_batches(&mut books);
+    assert_eq!(
+        verify_ledgers(&books).problems,
+        [
+            "site 2, receipt 2, interval 1: its weight is 1 kWh, but the gateways have signed 2000 kWh"
+        ]
+    );
+    books.directory = tempfile::tempdir().unwrap();
+    books.entries[2][1]
+        .acknowledgement
+        .as_mut()
+        .unwrap()
+        .value
+        .next_weight_kwh = 1;
+    assert_problem(
+        &verify_ledgers(&books),
+        "site 2, receipt 1, interval 0: altered; the gateways have not acknowledged it",
     );
 }
 
