@@ -1,5 +1,6 @@
 //! Errors of a ledger file.
 
+use nexbridge_migration::ledger::TableError;
 use nexbridge_types::NodeId;
 use rusqlite::ErrorCode;
 use std::path::{Path, PathBuf};
@@ -53,6 +54,16 @@ impl From<rusqlite::Error> for ErrorKind {
                 Self::Corrupt(error.to_string())
             }
             _ => Self::Sqlite(error),
+        }
+    }
+}
+
+impl From<TableError> for ErrorKind {
+    fn from(error: TableError) -> Self {
+        match error {
+            TableError::Corrupt(reason) => Self::Corrupt(reason),
+            TableError::Io(error) => error.into(),
+            TableError::Sqlite(error) => error.into(),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The layouts in which earlier releases stored their data, free of I/O. Signatures and checksums cover these
+//! The layouts in which earlier releases stored their data, and the SQL of release 0.1.0. Signatures and checksums cover these
 //! encodings, so no field may change. The crate that owns a file chooses the layout by the file's version.
 
 pub mod gateway_log;

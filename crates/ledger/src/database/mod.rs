@@ -13,7 +13,7 @@ pub(crate) use writer::mark_restored;
 
 use crate::error::ErrorKind;
 use crate::v1;
-use nexbridge_migration::ledger::Summary;
+use nexbridge_migration::ledger::{Summary, read_summary};
 use nexbridge_settlement::store::ReplicaKey;
 use nexbridge_settlement::{Entry, FleetId, Reading, Sample, Schedule, decode, encode, version_2};
 use nexbridge_types::keys::SignerKey;
@@ -112,7 +112,7 @@ impl Contents {
                 )));
             }
         };
-        let v1_summary = v1::read_summary(connection).map_err(|error| match error {
+        let v1_summary = read_summary(connection).map_err(|error| match error.into() {
             ErrorKind::Corrupt(reason) if owner.is_none() => {
                 ErrorKind::CorruptBeforeMigration(reason)
             }

@@ -5,6 +5,7 @@ use crate::error::{ErrorKind, LedgerError};
 use crate::receipts::{OpenedEntry, get_billed_interval};
 use crate::v1;
 use nexbridge_migration::ledger::Summary;
+use nexbridge_migration::ledger::recovery::read_complete_peers;
 use nexbridge_settlement::{Entry, Interval, MAX_RECEIPT_INTERVAL_COUNT, StatementKey};
 use nexbridge_types::keys::SignerKey;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
@@ -251,7 +252,7 @@ impl LedgerReader {
 
     /// Returns the neighbors that have returned all their records of release 0.1.0, or `None` if the site has fetched none.
     pub(crate) fn read_recovered_peers(&self) -> Result<Option<BTreeSet<u32>>, LedgerError> {
-        self.query(v1::recovery::read_complete_peers)
+        self.query(|connection| Ok(read_complete_peers(connection)?))
     }
 
     /// Checks the structure of every page. Values are checked when they are read.

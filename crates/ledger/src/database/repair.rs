@@ -4,11 +4,10 @@ use super::replacement::{COPY_DIRECTORY_NAME, install_repaired_ledger, rename_le
 use super::writer::mark_restored;
 use super::{LEDGER_FILE_NAME, LedgerWriter, Owner, StoredValue, decode_value};
 use crate::error::ErrorKind;
-use crate::v1;
+use nexbridge_migration::ledger::copy_tables;
 use nexbridge_settlement::Entry;
 use nexbridge_settlement::store::{ReplicaKey, StoreRequest};
-use rusqlite::types::Value;
-use rusqlite::{Connection, params_from_iter};
+use rusqlite::Connection;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -29,11 +28,20 @@ pub fn repair_ledger(directory: &Path, owner: Owner) -> Result<PathBuf, ErrorKin
     source.copy_rows(LedgerWriter::new(&copy_directory, owner), owner)?;
     let mut copy = Connection::open(copy_directory.join(LEDGER_FILE_NAME))?;
     mark_restored(&copy)?;
-    if ignore_corruption(source.copy_v1_tables(&mut copy, &["summary", "entries", "recovery"]))?
-        .is_some()
+    if ignore_corruption(
+        copy_tables(
+            &source.connection,
+            &mut copy,
+            &["summary", "entries", "recovery"],
+        )
+        .map_err(Into::into),
+    )?
+    .is_some()
     {
         // These are the neighbors' copies, on which no record depends.
-        ignore_corruption(source.copy_v1_tables(&mut copy, &["backups"]))?;
+        ignore_corruption(
+            copy_tables(&source.connection, &mut copy, &["backups"]).map_err(Into::into),
+        )?;
     }
     // Unlike closing, this reports a failure to move the write-ahead log into the file.
     copy.pragma_update(None, "journal_mode", "DELETE")?;
@@ -145,33 +153,5 @@ impl Source {
             (request.replicas).extend(replicas.into_iter().map(|(key, bytes)| (key, Some(bytes))));
         }
         writer.execute_request(&request).map(drop)
-    }
-
-    /// Copies `tables` of release 0.1.0 completely or not at all, because nothing would show that
-    /// rows are missing from a month. The corrupt ledger keeps them in either case.
-    fn copy_v1_tables(&self, copy: &mut Connection, tables: &[&str]) -> Result<(), ErrorKind> {
-        if v1::read_summary(&self.connection)?.is_none() {
-            return Ok(());
-        }
-        let transaction = copy.transaction()?;
-        for table in tables {
-            if *table == "recovery" && !self.connection.table_exists(None, *table)? {
-                continue;
-            }
-            let query = "SELECT sql FROM sqlite_schema WHERE name = ?";
-            let schema: String = (self.connection).query_row(query, [table], |row| row.get(0))?;
-            transaction.execute_batch(&schema)?;
-            let mut select = self.connection.prepare(&format!("SELECT * FROM {table}"))?;
-            let column_count = select.column_count();
-            let placeholders = vec!["?"; column_count].join(", ");
-            let mut insert =
-                transaction.prepare(&format!("REPLACE INTO {table} VALUES ({placeholders})"))?;
-            let mut rows = select.query([])?;
-            while let Some(row) = rows.next()? {
-                let values = (0..column_count).map(|index| row.get::<_, Value>(index));
-                insert.execute(params_from_iter(values.collect::<Result<Vec<_>, _>>()?))?;
-            }
-        }
-        Ok(transaction.commit()?)
     }
 }

@@ -8,7 +8,7 @@ use super::{
 use crate::error::ErrorKind;
 use crate::receipts::get_billed_interval;
 use crate::v1::build_migration;
-use crate::v1::recovery::{Event, Message, Recovery, has_started_empty};
+use nexbridge_migration::ledger::recovery::{Event, Message, Recovery, has_started_empty};
 use nexbridge_settlement::store::{Gap, MAX_GAP_COUNT, StoreRequest, StoreResponse, StoredState};
 use nexbridge_settlement::{Entry, Price, Sequence, encode};
 use nexbridge_types::NodeId;
@@ -105,10 +105,11 @@ impl LedgerWriter {
         if self.stored_owner.is_none() && matches!(event, Event::Message(Message::Offer(_))) {
             self.execute_request(&StoreRequest::default())?;
         }
-        match &mut self.connection {
-            Some(connection) => recovery.handle_event(connection, peer, event),
-            None => Ok(Vec::new()),
-        }
+        let Some(connection) = &mut self.connection else {
+            return Ok(Vec::new());
+        };
+        let is_restored = connection.table_exists(None, super::RESTORED_TABLE)?;
+        Ok(recovery.handle_event(connection, is_restored, peer, event)?)
     }
 
     /// Commits with one fsync. After an error the same request may be repeated.

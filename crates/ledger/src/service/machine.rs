@@ -2,7 +2,7 @@
 
 use super::WaitForDispatch;
 use super::store::Job;
-use crate::v1::recovery;
+use nexbridge_migration::ledger::recovery;
 use nexbridge_settlement::store::StoreResponse;
 use nexbridge_settlement::{Interval, SiteSettlement};
 use nexbridge_types::{Instant, NodeId, Service, ServiceEvent, ServiceOutput};

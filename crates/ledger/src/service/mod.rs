@@ -7,7 +7,7 @@ mod scrubber;
 mod store;
 
 use crate::database::{Identity, Owner};
-use crate::v1::recovery::Recovery;
+use crate::v1::recovery::build_recovery;
 use machine::{Input, MachineThread, TimedEvent};
 use nexbridge_settlement::site::{WakeFilter, is_replaceable_event};
 use nexbridge_settlement::{Interval, Price, SiteSettlement, StatementRoot};
@@ -99,7 +99,7 @@ impl LedgerService {
             tariff: Price(manifest.parameters.tariff_micros_per_kwh),
             saved_trace_path: options.saved_trace_path,
             wait_for_dispatch: options.wait_for_dispatch,
-            recovery: Recovery::new(secret, manifest),
+            recovery: build_recovery(secret, manifest),
             requests: request_receiver,
             respond: Box::new(move |response| {
                 _ = response_sender.send(response);

@@ -7,7 +7,7 @@ use super::scrubber::Scrubber;
 use crate::database::{LEDGER_FILE_NAME, LedgerWriter, Owner, repair_ledger};
 use crate::error::ErrorKind;
 use crate::saved_trace::append_saved_entries;
-use crate::v1::recovery::{Event, Recovery};
+use nexbridge_migration::ledger::recovery::{Event, Recovery};
 use nexbridge_settlement::Price;
 use nexbridge_settlement::store::{StoreRequest, StoreResponse};
 use nexbridge_types::{NodeId, ServiceOutput};

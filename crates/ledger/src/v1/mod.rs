@@ -15,4 +15,4 @@ pub use migration_state::{MigrationState, find_migration_problem};
 pub use monthly_statement::{LinkEnd, LinkNet, MonthlyStatement};
 pub use view::LedgerView;
 
-pub(crate) use view::{build_migration, get_schedule, read_summary};
+pub(crate) use view::{build_migration, get_schedule};

@@ -2,31 +2,15 @@
 
 use crate::error::ErrorKind;
 use nexbridge_migration::ledger::{
-    Chain, FlowRecord, SavedRecord, SignedRecord, Statement, Summary,
+    Chain, Entry, FlowRecord, SignedRecord, Statement, Summary, visit_entries,
 };
 use nexbridge_settlement::{
     Amount, Interval, Price, Registers, Sample, Schedule, store::Migration,
 };
 use nexbridge_types::FleetTime;
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::Connection;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-
-/// In the table `entries`, any other subject is the counterparty of a record.
-pub(super) const STATEMENT_SUBJECT: i64 = -1;
-
-/// Returns `None` if the ledger has no version 1 tables.
-pub(crate) fn read_summary(connection: &Connection) -> Result<Option<Summary>, ErrorKind> {
-    if !connection.table_exists(None, "summary")? {
-        return Ok(None);
-    }
-    let bytes: Option<Vec<u8>> =
-        (connection.query_row("SELECT bytes FROM summary", [], |row| row.get(0))).optional()?;
-    match bytes.and_then(|bytes| Summary::decode(&bytes)) {
-        Some(summary) => Ok(Some(summary)),
-        None => Err(ErrorKind::Corrupt("the summary fails its checksum".into())),
-    }
-}
 
 pub(crate) fn get_schedule(summary: &Summary) -> Schedule {
     Schedule {
@@ -99,29 +83,21 @@ impl LedgerView {
                 opening_balance_wh -= record.get_receivable_wh(site);
             }
         }
-        let query = "SELECT interval, subject, bytes FROM entries WHERE interval >= ?";
-        let mut query = connection.prepare(query)?;
-        let mut rows = query.query([range.start()])?;
-        while let Some(row) = rows.next()? {
-            let (interval, subject): (i64, i64) = (row.get(0)?, row.get(1)?);
-            let bytes = row.get_ref(2)?.as_blob().unwrap_or_default();
-            let to_error =
-                |_| ErrorKind::Corrupt(format!("an entry of interval {interval} is malformed"));
-            if subject == STATEMENT_SUBJECT {
-                let statement: Statement = borsh::from_slice(bytes).map_err(to_error)?;
+        visit_entries(connection, *range.start(), |entry| match entry {
+            Entry::Statement(statement) => {
                 opening_balance_wh -= statement.get_position_wh();
                 if range.contains(&statement.interval) {
                     let view = intervals.entry(statement.interval).or_default();
                     view.statement = Some(statement);
                 }
-            } else {
-                let SavedRecord { signed, .. } = borsh::from_slice(bytes).map_err(to_error)?;
+            }
+            Entry::Record(signed) => {
                 // A recovery stores a pending record like a saved one.
                 let chain = summary.chains.get(&signed.record.get_counterparty(site));
                 if (chain.and_then(|chain| chain.unconfirmed))
                     .is_some_and(|pending| pending.record.interval == signed.record.interval)
                 {
-                    continue;
+                    return;
                 }
                 opening_balance_wh += signed.record.get_receivable_wh(site);
                 if range.contains(&signed.record.interval) {
@@ -129,7 +105,7 @@ impl LedgerView {
                     view.saved.push(signed);
                 }
             }
-        }
+        })?;
         Ok(Self {
             summary,
             intervals,

@@ -4,20 +4,26 @@ use super::*;
 use crate::database::{LedgerReader, LedgerWriter, Owner, mark_restored, repair_ledger};
 use crate::{LEDGER_FILE_NAME, back_up_ledger};
 use nexbridge_fleet::read_secret_key;
-use nexbridge_settlement::Price;
+use nexbridge_migration::ledger::read_summary;
+use nexbridge_migration::ledger::recovery::{Batch, Event, Message, Offer, read_complete_peers};
+use nexbridge_settlement::Interval;
 use nexbridge_settlement::store::StoreRequest;
+use nexbridge_types::NodeId;
 use std::path::PathBuf;
 use std::process::Command;
 use tempfile::TempDir;
 
 const SITE: u32 = 1;
 const PEERS: [u32; 4] = [0, 2, 3, 4];
+/// Site 7 has joined after the upgrade.
+const NEIGHBORS: [u32; 5] = [0, 2, 3, 4, 7];
 const BACKUP_PATH: &str = "backup-1/ledger-backup.sqlite";
 
 /// The ledger of `SITE` is in `root`.
 struct Fixture {
     root: TempDir,
     owner: Owner,
+    writer: LedgerWriter,
     recovery: Recovery,
     /// The recipients of the offers that `SITE` has sent.
     offered_peers: Vec<u32>,
@@ -46,10 +52,15 @@ impl Fixture {
         }
         let (mut writer, _) = LedgerWriter::open(path, owner, Price(0)).unwrap();
         writer.execute_request(&StoreRequest::default()).unwrap();
-        let recovery = Recovery::with_neighbors(&secret, owner.identity, PEERS.into());
+        let recovery = Recovery::new(
+            &secret,
+            build_empty_summary(owner.identity),
+            NEIGHBORS.into(),
+        );
         Self {
             root,
             owner,
+            writer,
             recovery,
             offered_peers: Vec::new(),
         }
@@ -74,11 +85,14 @@ impl Fixture {
 
     /// Returns the answer of `SITE`.
     fn send_message(&mut self, peer: u32, message: Message) -> Option<Message> {
-        let (mut connection, event) = (self.open_connection(), Event::Message(message));
-        let payloads = (self.recovery).handle_event(&mut connection, NodeId(peer), &event);
+        self.deliver_event(peer, &Event::Message(message))
+    }
+
+    fn deliver_event(&mut self, peer: u32, event: &Event) -> Option<Message> {
+        let payloads = (self.writer).handle_recovery_event(&mut self.recovery, NodeId(peer), event);
         let mut answer = None;
         for (recipient, bytes) in payloads.unwrap() {
-            match decode(&bytes[1..]).unwrap() {
+            match Message::from_payload(&bytes).unwrap() {
                 Message::Offer(_) => self.offered_peers.push(recipient.0),
                 message => answer = Some(message),
             }
@@ -88,12 +102,18 @@ impl Fixture {
 
     fn run_session(&mut self, peer: u32) {
         let path = self.get_data_path(peer).join(LEDGER_FILE_NAME);
-        let connection = Connection::open(path).unwrap();
-        let summary = read_summary(&connection).unwrap().unwrap();
-        let mut message = Message::Offer(build_offer(&summary, SITE).unwrap());
-        while let Some(Message::Request { first_interval }) = self.send_message(peer, message) {
-            let batch = tables::read_batch(&connection, &summary, SITE, first_interval);
-            message = Message::Batch(batch.unwrap());
+        let mut connection = Connection::open(path).unwrap();
+        // A holder of copies needs neither its key nor its neighbors.
+        let mut holder = Recovery::new(
+            &SecretKey::from_bytes([0; 32]),
+            Summary::default(),
+            Vec::new(),
+        );
+        let mut event = Some(Event::NewSession);
+        while let Some(request) = event {
+            let payloads = holder.handle_event(&mut connection, false, NodeId(SITE), &request);
+            let message = Message::from_payload(&payloads.unwrap()[0].1).unwrap();
+            event = self.send_message(peer, message).map(Event::Message);
         }
     }
 
@@ -126,6 +146,7 @@ fn uncommitted_statement_is_requested_only_after_a_restore() {
     let build_offer = || build_statement_offer(Some(next_interval));
     assert!(fixture.send_message(0, build_offer()).is_none());
     mark_restored(&fixture.open_connection()).unwrap();
+    (fixture.writer, _) = LedgerWriter::open(fixture.root.path(), fixture.owner, Price(0)).unwrap();
     assert!(fixture.send_message(0, build_offer()).is_some());
 }
 
@@ -156,7 +177,6 @@ fn earlier_offer_without_newer_copies_counts_as_complete() {
 #[test]
 fn neighbor_that_joined_after_the_upgrade_is_no_link() {
     let mut fixture = Fixture::new(None);
-    fixture.recovery.neighbors.push(7);
     fixture.run_session(0);
     let summary = fixture.read_summary().unwrap();
     assert_eq!(Vec::from_iter(summary.links.into_keys()), PEERS);
@@ -181,7 +201,9 @@ fn repair_keeps_the_cursors() {
 #[test]
 fn recovered_third_copies_are_offered_to_their_counterparty() {
     let mut fixture = Fixture::new(None);
-    fixture.recovery.session_peers.extend(PEERS);
+    for peer in PEERS {
+        fixture.deliver_event(peer, &Event::NewSession);
+    }
     fixture.run_session(0);
     let chains = fixture.read_summary().unwrap().chains;
     let expected = Vec::from_iter(chains.into_keys().filter(|peer| *peer != 0));

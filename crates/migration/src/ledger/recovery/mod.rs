@@ -2,23 +2,17 @@
 //!
 //! A site that holds such copies offers them at the start of a session, so a fleet that never ran that release
 //! sends nothing. The owner accepts only what it has signed or sealed itself, and only appends. The opening receipt does
-//! not wait for this: [`super::MigrationState`] compares it with the result.
+//! not wait for this: `nexbridge_ledger::v1::MigrationState` compares it with the result.
 
 mod pending;
 mod tables;
-#[cfg(test)]
-mod tests;
 
-pub(crate) use pending::mark_pending_records;
-pub(crate) use tables::{has_started_empty, read_complete_peers};
+pub use pending::mark_pending_records;
+pub use tables::{has_started_empty, read_complete_peers};
 
-use super::read_summary;
-use super::view::STATEMENT_SUBJECT;
-use crate::database::{Identity, RESTORED_TABLE};
-use crate::error::ErrorKind;
-use nexbridge_migration::ledger::{Backup, Keyring, SavedRecord, Summary};
-use nexbridge_settlement::{Interval, decode, encode};
-use nexbridge_types::{NodeId, NodeManifest, SecretKey, ServiceEvent};
+use super::tables::STATEMENT_SUBJECT;
+use super::{Backup, Interval, Keyring, SavedRecord, Summary, TableError, read_summary};
+use nexbridge_types::{NodeId, SecretKey, ServiceEvent};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,32 +23,44 @@ const RECOVERY_TAG: u8 = 3;
 
 /// The newest copies that the sender holds for the recipient.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Offer {
-    record_interval: Option<Interval>,
-    statement_interval: Option<Interval>,
-    sealed_keys: Option<Vec<u8>>,
+pub struct Offer {
+    pub record_interval: Option<Interval>,
+    pub statement_interval: Option<Interval>,
+    pub sealed_keys: Option<Vec<u8>>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Batch {
+pub struct Batch {
     /// That of the request.
-    first_interval: Interval,
-    next_interval: Interval,
-    is_last: bool,
+    pub first_interval: Interval,
+    pub next_interval: Interval,
+    pub is_last: bool,
     /// The link's, in order.
-    records: Vec<Vec<u8>>,
+    pub records: Vec<Vec<u8>>,
     /// The recipient's statements and its records with other sites, in order.
-    backups: Vec<Vec<u8>>,
+    pub backups: Vec<Vec<u8>>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Message {
+pub enum Message {
     Offer(Offer),
     Request { first_interval: Interval },
     Batch(Batch),
 }
 
-pub(crate) enum Event {
+impl Message {
+    pub fn from_payload(payload: &[u8]) -> Option<Self> {
+        let (message, rest) =
+            postcard::take_from_bytes(payload.strip_prefix(&[RECOVERY_TAG])?).ok()?;
+        rest.is_empty().then_some(message)
+    }
+
+    fn to_payload(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(RECOVERY_TAG, self)).expect("encoding into a Vec is infallible")
+    }
+}
+
+pub enum Event {
     NewSession,
     Message(Message),
 }
@@ -67,10 +73,9 @@ impl Event {
                 peer,
                 is_new_session: true,
             } => (peer, Self::NewSession),
-            ServiceEvent::Message { peer, payload } => (
-                peer,
-                Self::Message(decode(payload.strip_prefix(&[RECOVERY_TAG])?)?),
-            ),
+            ServiceEvent::Message { peer, payload } => {
+                (peer, Self::Message(Message::from_payload(payload)?))
+            }
             _ => return None,
         };
         (!peer.is_gateway()).then_some((*peer, event))
@@ -87,8 +92,9 @@ impl Event {
     }
 }
 
-pub(crate) struct Recovery {
-    identity: Identity,
+pub struct Recovery {
+    /// It has only the site, its fleet and its schedule.
+    empty_summary: Summary,
     neighbors: Vec<u32>,
     keyring: Keyring,
     /// The first interval of the outstanding request to each neighbor.
@@ -100,15 +106,9 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(secret: &SecretKey, manifest: &NodeManifest) -> Self {
-        let ids = manifest.neighbors.iter().map(|neighbor| neighbor.id);
-        let neighbors = ids.filter(|id| !id.is_gateway()).map(|id| id.0).collect();
-        Self::with_neighbors(secret, Identity::new(manifest), neighbors)
-    }
-
-    fn with_neighbors(secret: &SecretKey, identity: Identity, neighbors: Vec<u32>) -> Self {
+    pub fn new(secret: &SecretKey, empty_summary: Summary, neighbors: Vec<u32>) -> Self {
         Self {
-            identity,
+            empty_summary,
             neighbors,
             keyring: Keyring::new(secret),
             requests: BTreeMap::new(),
@@ -117,13 +117,15 @@ impl Recovery {
         }
     }
 
-    /// Returns the payloads to send, each with its recipient. `connection` is that of the site's ledger.
+    /// Returns the payloads to send, each with its recipient. `connection` is that of the site's ledger, and
+    /// `is_restored` tells whether that is from a backup.
     pub fn handle_event(
         &mut self,
         connection: &mut Connection,
+        is_restored: bool,
         peer: NodeId,
         event: &Event,
-    ) -> Result<Vec<(NodeId, Vec<u8>)>, ErrorKind> {
+    ) -> Result<Vec<(NodeId, Vec<u8>)>, TableError> {
         let (peer, summary) = (peer.0, read_summary(connection)?);
         self.session_peers.insert(peer);
         let mut messages = Vec::new();
@@ -138,16 +140,20 @@ impl Recovery {
                 )?))
             }
             (Event::NewSession | Event::Message(Message::Request { .. }), None) => None,
-            (Event::Message(Message::Offer(offer)), summary) => {
-                self.handle_offer(connection, summary.unwrap_or_default(), peer, offer)?
-            }
+            (Event::Message(Message::Offer(offer)), summary) => self.handle_offer(
+                connection,
+                is_restored,
+                summary.unwrap_or_default(),
+                peer,
+                offer,
+            )?,
             (Event::Message(Message::Batch(batch)), _)
                 if self.requests.get(&peer) != Some(&batch.first_interval) =>
             {
                 None
             }
             (Event::Message(Message::Batch(batch)), summary) => {
-                let summary = summary.unwrap_or_else(|| self.build_empty_summary());
+                let summary = summary.unwrap_or_else(|| self.empty_summary.clone());
                 self.handle_batch(connection, summary, peer, batch, &mut messages)?
             }
         };
@@ -155,35 +161,24 @@ impl Recovery {
             self.requests.insert(peer, first_interval);
         }
         messages.extend(answer.map(|message| (peer, message)));
-        let encode_message = |(id, message)| (NodeId(id), encode(&(RECOVERY_TAG, message)));
+        let encode_message = |(id, message): (u32, Message)| (NodeId(id), message.to_payload());
         Ok(messages.into_iter().map(encode_message).collect())
-    }
-
-    fn build_empty_summary(&self) -> Summary {
-        let mut summary = Summary::default();
-        let Identity {
-            fleet_id,
-            site,
-            schedule,
-        } = self.identity;
-        (summary.fleet_id, summary.site) = (fleet_id, site.0);
-        (summary.origin_ms, summary.interval_ms) = (schedule.origin.0, schedule.interval_ms);
-        summary
     }
 
     fn handle_offer(
         &mut self,
         connection: &Connection,
+        is_restored: bool,
         summary: Summary,
         peer: u32,
         offer: &Offer,
-    ) -> Result<Option<Message>, ErrorKind> {
+    ) -> Result<Option<Message>, TableError> {
         if let Some(sealed) = &offer.sealed_keys {
             self.keyring.add_former_keys(sealed);
         }
         let cursor = tables::read_cursor(connection, peer)?;
         // Release 0.1.0 sent a statement before it committed it, so an intact ledger can lack the newest.
-        let uncommitted_count = Interval::from(!connection.table_exists(None, RESTORED_TABLE)?);
+        let uncommitted_count = Interval::from(!is_restored);
         let is_behind = offer.statement_interval
             > (summary.last_statement).map(|last| last + uncommitted_count)
             || offer.record_interval > find_recorded_interval(&summary, peer);
@@ -206,7 +201,7 @@ impl Recovery {
         peer: u32,
         batch: &Batch,
         offers: &mut Vec<(u32, Message)>,
-    ) -> Result<Option<Message>, ErrorKind> {
+    ) -> Result<Option<Message>, TableError> {
         let Some(backups) = self.open_batch(peer, batch) else {
             log::error!(
                 "site {peer} holds records of release 0.1.0 that this ledger lacks, but those from interval {} on are damaged or need a former key",
@@ -286,11 +281,11 @@ impl Recovery {
 
     /// Returns `None` unless this site has signed or sealed everything in `batch`.
     fn open_batch(&self, peer: u32, batch: &Batch) -> Option<Vec<Backup>> {
-        let site = self.identity.site.0;
+        let site = self.empty_summary.site;
         let open_record = |bytes: &Vec<u8>| {
             let saved: SavedRecord = borsh::from_slice(bytes).ok()?;
             let record = &saved.signed.record;
-            let is_own = record.fleet_id == self.identity.fleet_id
+            let is_own = record.fleet_id == self.empty_summary.fleet_id
                 && (record.site_a, record.site_b) == (site.min(peer), site.max(peer))
                 && self.keyring.has_signed(site, &saved.signed);
             is_own.then(|| Backup::Record(Box::new(saved)))

@@ -3,43 +3,36 @@
 //! No neighbor knows whether the owner had saved a link's newest record. The opening balance does,
 //! because it includes every pending one.
 
-use crate::error::ErrorKind;
-use crate::receipts::OpenedEntry;
-use crate::v1::view::build_migration;
-use nexbridge_migration::ledger::{SavedRecord, SignedRecord, Summary};
-use nexbridge_settlement::{Amount, Price};
+use crate::ledger::{SavedRecord, SignedRecord, Summary, TableError};
 use rusqlite::Connection;
 
 /// Bounds the search, which tries every subset of the links.
 const MAX_LINK_COUNT: usize = 16;
 
 /// Returns up to two records, the newest first.
-fn read_newest_records(connection: &Connection, peer: u32) -> Result<Vec<SignedRecord>, ErrorKind> {
+fn read_newest_records(
+    connection: &Connection,
+    peer: u32,
+) -> Result<Vec<SignedRecord>, TableError> {
     let query = "SELECT bytes FROM entries WHERE subject = ? ORDER BY interval DESC LIMIT 2";
     let mut query = connection.prepare(query)?;
     let mut records = Vec::new();
     for bytes in query.query_map([peer], |row| row.get::<_, Vec<u8>>(0))? {
         let saved: SavedRecord = borsh::from_slice(&bytes?)
-            .map_err(|_| ErrorKind::Corrupt(format!("a record with site {peer} is malformed")))?;
+            .map_err(|_| TableError::Corrupt(format!("a record with site {peer} is malformed")))?;
         records.push(saved.signed);
     }
     Ok(records)
 }
 
-/// Marks the links' newest records as pending in `summary`, if exactly one subset of them explains
-/// the balance of `opening`. The tables do not change.
-pub(crate) fn mark_pending_records(
+/// Marks the links' newest records as pending in `summary`, if exactly one subset of them sums to
+/// `excess_wh`, by which the opening balance exceeds that of `summary`. The tables do not change.
+pub fn mark_pending_records(
     connection: &Connection,
     summary: &mut Summary,
-    opening: &OpenedEntry,
-) -> Result<(), ErrorKind> {
-    let migration = build_migration(summary, Price(0))
-        .filter(|migration| migration.last_sample.time == opening.statement.last_sample.time);
-    let Some(migration) = migration else {
-        return Ok(());
-    };
-    let excess_mwh = opening.sum_records().energy_mwh - migration.balance.energy_mwh;
-    if excess_mwh == 0 || summary.links.len() > MAX_LINK_COUNT {
+    excess_wh: i64,
+) -> Result<(), TableError> {
+    if excess_wh == 0 || summary.links.len() > MAX_LINK_COUNT {
         return Ok(());
     }
     let mut links = Vec::new();
@@ -57,7 +50,7 @@ pub(crate) fn mark_pending_records(
     let masks = Vec::from_iter((1..1 << links.len()).filter(|mask| {
         let amounts_wh =
             iterate_subset(*mask).map(|(newest, _)| newest.record.get_receivable_wh(summary.site));
-        amounts_wh.sum::<i64>() * Amount::MWH_PER_WH == excess_mwh
+        amounts_wh.sum::<i64>() == excess_wh
     }));
     if let [mask] = masks[..] {
         iterate_subset(mask)

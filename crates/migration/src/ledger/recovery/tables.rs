@@ -1,9 +1,9 @@
 //! The queries of a recovery, at the holder of the copies and at their owner.
 
 use super::Batch;
-use crate::error::ErrorKind;
-use nexbridge_migration::ledger::{SavedRecord, Summary};
-use nexbridge_settlement::Interval;
+use crate::ledger::Interval;
+use crate::ledger::TableError;
+use crate::ledger::{SavedRecord, Summary};
 use rusqlite::{Connection, OptionalExtension, params};
 use std::collections::BTreeSet;
 
@@ -33,7 +33,10 @@ pub(super) struct Cursor {
 }
 
 /// Returns `None` unless a recovery has changed the ledger.
-pub(super) fn read_cursor(connection: &Connection, peer: u32) -> Result<Option<Cursor>, ErrorKind> {
+pub(super) fn read_cursor(
+    connection: &Connection,
+    peer: u32,
+) -> Result<Option<Cursor>, TableError> {
     if !connection.table_exists(None, "recovery")? {
         return Ok(None);
     }
@@ -49,9 +52,7 @@ pub(super) fn read_cursor(connection: &Connection, peer: u32) -> Result<Option<C
 }
 
 /// Returns the neighbors that have returned all their copies, or `None` unless a recovery has changed the ledger.
-pub(crate) fn read_complete_peers(
-    connection: &Connection,
-) -> Result<Option<BTreeSet<u32>>, ErrorKind> {
+pub fn read_complete_peers(connection: &Connection) -> Result<Option<BTreeSet<u32>>, TableError> {
     if !connection.table_exists(None, "recovery")? {
         return Ok(None);
     }
@@ -63,7 +64,7 @@ pub(crate) fn read_complete_peers(
 }
 
 /// Whether a recovery has started from interval 0, as that of an empty ledger does.
-pub(crate) fn has_started_empty(connection: &Connection) -> Result<bool, ErrorKind> {
+pub fn has_started_empty(connection: &Connection) -> Result<bool, TableError> {
     let query = "SELECT 1 FROM recovery WHERE peer = ? AND next_interval = 0";
     Ok(connection.table_exists(None, "recovery")?
         && connection.prepare(query)?.exists([ANY_PEER])?)
@@ -74,7 +75,7 @@ pub(super) fn create_tables(
     connection: &Connection,
     first_interval: Interval,
     complete_peers: &BTreeSet<u32>,
-) -> Result<(), ErrorKind> {
+) -> Result<(), TableError> {
     connection.execute_batch(SCHEMA)?;
     let mut insert = connection.prepare("REPLACE INTO recovery VALUES (?, ?, ?)")?;
     insert.execute(params![ANY_PEER, first_interval, false])?;
@@ -89,7 +90,7 @@ pub(super) fn write_entry(
     interval: Interval,
     subject: i64,
     value: &impl borsh::BorshSerialize,
-) -> Result<(), ErrorKind> {
+) -> Result<(), TableError> {
     connection.execute(
         "REPLACE INTO entries VALUES (?, ?, ?)",
         params![interval, subject, borsh::to_vec(value)?],
@@ -102,7 +103,7 @@ pub(super) fn write_progress(
     summary: &Summary,
     peer: u32,
     cursor: Cursor,
-) -> Result<(), ErrorKind> {
+) -> Result<(), TableError> {
     connection.execute("REPLACE INTO summary VALUES (0, ?)", [summary.encode()])?;
     let values = params![peer, cursor.next_interval, cursor.is_complete];
     connection.execute("REPLACE INTO recovery VALUES (?, ?, ?)", values)?;
@@ -115,7 +116,7 @@ pub(super) fn read_batch(
     summary: &Summary,
     owner: u32,
     first_interval: Interval,
-) -> Result<Batch, ErrorKind> {
+) -> Result<Batch, TableError> {
     let mut sources = vec!["entries WHERE subject"];
     // A repair may have dropped this table.
     sources.extend(
@@ -123,7 +124,7 @@ pub(super) fn read_batch(
             .table_exists(None, "backups")?
             .then_some("backups WHERE owner"),
     );
-    let find_interval = |first: Interval| -> Result<Option<Interval>, ErrorKind> {
+    let find_interval = |first: Interval| -> Result<Option<Interval>, TableError> {
         let mut intervals = Vec::new();
         for source in &sources {
             let query = format!(
