@@ -46,6 +46,12 @@ pub struct SettlementStatus {
     /// The files of receipts that this gateway lacks or cannot read. It fetches them from the others.
     #[serde(default)]
     pub missing_file_count: u64,
+    /// The sites that pass receipts directly to this gateway. A small fleet has none.
+    #[serde(default)]
+    pub inlet_count: u32,
+    /// Those of them whose link works. The loss of an idle one shows within about 30 s.
+    #[serde(default)]
+    pub connected_inlet_count: u32,
 }
 
 /// It holds until the next row. An absent price stays as it is.

@@ -15,6 +15,8 @@ pub(super) struct ProcessHealth {
     pub certificate_expiry_ms: Option<u64>,
     pub is_settlement_stalled: bool,
     pub missing_settlement_file_count: u64,
+    pub inlet_count: u32,
+    pub connected_inlet_count: u32,
     pub is_storage_failing: bool,
 }
 
@@ -133,6 +135,16 @@ fn list_gauges(
             "settlement_missing_files",
             "Files of receipts that this gateway lacks or cannot read",
             Some(health.missing_settlement_file_count as f64),
+        ),
+        (
+            "settlement_inlets",
+            "Sites that pass receipts directly to this gateway",
+            Some(health.inlet_count.into()),
+        ),
+        (
+            "settlement_connected_inlets",
+            "Those of them whose link works",
+            Some(health.connected_inlet_count.into()),
         ),
         (
             "storage_failing",

@@ -5,7 +5,7 @@ use super::commands::RecentCommands;
 use super::history::{HistoryReader, Record};
 use super::mesh::MeshMonitor;
 use super::metrics::{ProcessHealth, RequestMetrics};
-use super::settlement::PoolHandle;
+use super::settlement::{PoolHandle, find_inlet_alarm};
 use super::storage::Storage;
 use super::tls::Certificate;
 use crate::view::FleetView;
@@ -129,6 +129,9 @@ impl GatewayState {
             .extend(status.mesh.as_ref().and_then(find_mesh_alarm));
         status.alarms.extend(self.find_certificate_alarm());
         let settlement = self.pool.get_status();
+        let reachable_share =
+            f64::from(status.reachable_site_count.unwrap_or(0)) / f64::from(status.site_count);
+        (status.alarms).extend(find_inlet_alarm(&settlement, reachable_share));
         if settlement.is_stalled {
             status.alarms.push(Alarm {
                 severity: Severity::Warning,
@@ -171,6 +174,8 @@ impl GatewayState {
                 .map(|certificate| certificate.get_expiry_ms()),
             is_settlement_stalled: settlement.is_stalled,
             missing_settlement_file_count: settlement.missing_file_count,
+            inlet_count: settlement.inlet_count,
+            connected_inlet_count: settlement.connected_inlet_count,
             is_storage_failing: self.is_history_failing.load(Ordering::Relaxed)
                 || self.history.repair_state.is_damaged()
                 || self.stop.get_storage_error().is_some(),

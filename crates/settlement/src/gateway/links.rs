@@ -55,7 +55,7 @@ pub(super) enum PeerMessage {
 
 #[derive(Default)]
 pub(super) struct Links {
-    up_peers: BTreeSet<NodeId>,
+    pub up_peers: BTreeSet<NodeId>,
     /// They are no witnesses of a rebuild, so they get only distances, notices and replies.
     pub inlet_ids: BTreeSet<NodeId>,
     /// They get no content of the log.

@@ -37,6 +37,18 @@ fn entry_sites_send_the_gateways_no_receipts() {
 #[test]
 fn sites_settle_without_a_gateway_and_without_any_inlet() {
     let mut fleet = start_fleet(32);
+    let count_inlets = |fleet: &Fleet| {
+        let statuses = [0, 1, 2].map(|index| fleet.get_status(index));
+        let connected_counts = statuses.iter().map(|status| status.connected_inlet_count);
+        (
+            statuses
+                .iter()
+                .map(|status| status.inlet_count)
+                .sum::<usize>(),
+            connected_counts.sum::<usize>(),
+        )
+    };
+    assert_eq!(count_inlets(&fleet), (6, 6));
     fleet.set_isolated(get_gateway_id(1), true);
     fleet.run_for(INTERVAL_S);
     assert_eq!(fleet.assert_settled().1, 0);
@@ -45,6 +57,7 @@ fn sites_settle_without_a_gateway_and_without_any_inlet() {
         .for_each(|id| fleet.set_isolated(NodeId(id), true));
     fleet.run_for(INTERVAL_S);
     fleet.assert_settled();
+    assert_eq!(count_inlets(&fleet), (6, 0));
 }
 
 /// A rebuild awaits only the entry sites, and would sign another header for the same interval.

@@ -17,3 +17,4 @@ mod step_latency;
 mod worker;
 
 pub(super) use service::{PoolHandle, start_pool};
+pub(super) use status::find_inlet_alarm;

@@ -1,6 +1,7 @@
 //! Says what the settlement log is doing, and what the operator can do about it.
 
 use nexbridge_api::settlement::{SettlementState, SettlementStatus};
+use nexbridge_api::{Alarm, Severity};
 use nexbridge_log::State;
 use nexbridge_settlement::gateway::PoolStatus;
 use nexbridge_types::{GatewaySet, NodeId};
@@ -33,6 +34,8 @@ pub(super) fn describe_status(
         is_stalled,
         next_interval: status.and_then(|status| status.next_interval),
         period: status.and_then(|status| status.period),
+        inlet_count: status.map_or(0, |status| status.inlet_count as u32),
+        connected_inlet_count: status.map_or(0, |status| status.connected_inlet_count as u32),
         applied_index: status.map_or(0, |status| status.applied_index),
         missing_file_count: (status.and_then(|status| status.missing_files))
             .map_or(0, |(file_count, _)| file_count as u64),
@@ -43,6 +46,22 @@ pub(super) fn describe_status(
             list_gateway_names(status.responsive_gateways)
         }),
     }
+}
+
+/// Warns if most inlets lack their link although nearly all sites are reachable, as behind a firewall.
+pub(in crate::server) fn find_inlet_alarm(
+    settlement: &SettlementStatus,
+    reachable_share: f64,
+) -> Option<Alarm> {
+    const MIN_REACHABLE_SHARE: f64 = 0.9;
+    let (count, connected_count) = (settlement.inlet_count, settlement.connected_inlet_count);
+    let is_blocked = settlement.state == SettlementState::Running
+        && 2 * connected_count < count
+        && reachable_share >= MIN_REACHABLE_SHARE;
+    is_blocked.then(|| Alarm {
+        severity: Severity::Warning,
+        message: format!("Only {connected_count} of this gateway's {count} inlets are connected; let all sites reach its UDP port"),
+    })
 }
 
 fn list_gateway_names(gateways: GatewaySet) -> Vec<String> {
@@ -132,5 +151,32 @@ fn describe_state(status: &PoolStatus) -> (SettlementState, String) {
             SettlementState::Recovering,
             "the settlement log is catching up, or has not started".into(),
         ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn missing_inlets_raise_an_alarm_only_if_their_sites_are_reachable() {
+        for (inlet_count, connected_inlet_count, reachable_share, expected) in [
+            (40, 19, 1.0, true),
+            (40, 20, 1.0, false),
+            (40, 19, 0.5, false),
+            (0, 0, 1.0, false),
+        ] {
+            let settlement = SettlementStatus {
+                state: SettlementState::Running,
+                inlet_count,
+                connected_inlet_count,
+                ..describe_status(&Err(String::new()), false)
+            };
+            assert_eq!(
+                find_inlet_alarm(&settlement, reachable_share).is_some(),
+                expected,
+                "{settlement:?}"
+            );
+        }
     }
 }

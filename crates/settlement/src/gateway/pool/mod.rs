@@ -81,6 +81,8 @@ pub struct PoolStatus {
     /// The period of `next_interval`.
     pub period: Option<Period>,
     pub applied_index: u64,
+    pub inlet_count: usize,
+    pub connected_inlet_count: usize,
     /// An entry that is unreadable at this gateway, and that no other has supplied yet.
     pub damaged_index: Option<u64>,
     /// The files that this gateway lacks or cannot read, and the newest of them. It fetches them in the background.
@@ -276,6 +278,12 @@ impl<D: Disk> Pool<D> {
             voter_sets,
             responsive_gateways,
             period: self.book.progress.cursor.map(|cursor| cursor.period),
+            inlet_count: self.links.inlet_ids.len(),
+            connected_inlet_count: self
+                .links
+                .up_peers
+                .intersection(&self.links.inlet_ids)
+                .count(),
             applied_index: self.book.progress.applied.index,
             damaged_index: self.replica.iterate_damaged_indexes().next(),
             missing_files: (self.store.find_damaged_file(|_| true))
