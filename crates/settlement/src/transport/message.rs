@@ -139,8 +139,8 @@ pub(crate) enum Request {
 impl Request {
     /// Returns the `first_interval` if `body` is an encoded `Headers`. It decodes no receipt.
     pub fn decode_first_header_interval(body: &[u8]) -> Option<Interval> {
-        /// The variant's index and a varint.
-        const MAX_LENGTH: usize = 6;
+        /// The variant's index and the interval. Each varint may be padded to 5 bytes.
+        const MAX_LENGTH: usize = 10;
         if body.len() > MAX_LENGTH {
             return None;
         }
@@ -192,5 +192,18 @@ impl Message {
             Self::Beacon(_) | Self::Tunnel { .. } => ServiceOutput::Send { peer, payload },
             _ => ServiceOutput::SendReliable { peer, payload },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A gateway relies on it to withhold headers from an inlet.
+    #[test]
+    fn request_for_headers_is_recognized_with_padded_varints() {
+        let body = [0x80, 0x80, 0x80, 0x80, 0, 0x87, 0x80, 0x80, 0x80, 0];
+        assert_eq!(decode(&body), Some(Request::Headers { first_interval: 7 }));
+        assert_eq!(Request::decode_first_header_interval(&body), Some(7));
     }
 }
