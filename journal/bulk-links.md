@@ -43,7 +43,7 @@ builds then caused spurious repeats, and the utilization was 52%. The timeout no
 With 40,000 sites in `lab/load`, dispatch's thread used 2.9 to 4.2 s of CPU per interval before, and 1.0 to 1.2 s after
 all the changes of [the store's entry](gateway-store.md), which has the save times. The links' thread uses 0.7 to 1.2 s.
 
-The remainder is the traffic with the entry sites, which is still on the mesh's links. Moving it needs a bulk link in the site program.
+The remainder is the traffic with the entry sites, which is still on the mesh's links. [Inlets](inlets.md) have since taken it over.
 
 ## Side effect in the simulator
 

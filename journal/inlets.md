@@ -71,3 +71,9 @@ stopped probing every second, which halves an idle link's datagrams.
 
 4,000 simulated sites with inlets saved in at most 14.7 s, with all links matched and a slowest response of 0.16 s. Of the fresh seeds 91000001 to 91000300 of
 `--settlement`, the same one fails with and without `--inlets`, by a late save.
+
+## Open
+
+- The rig's virtual sites reach their inlet in one hop, and its inlets run no dispatch. Only real fleets show what the inner hops cost.
+- A dishonest member could file for an interval whose header it has not seen, and read that header from its history through an inlet. That matters only if no
+  entry site gets the header before every gateway loses its disk.

@@ -25,6 +25,8 @@ to a winning receipt omits it, so the way down carries a quarter of the way up.
 
 ## Signatures
 
+[Batches](batch-certificates.md) have since replaced this.
+
 A Merkle root per log entry would save signatures, but adds about 200 bytes of proof to each
 acknowledgement, and a second format for auditors. Signing was a small part of the profile, so each
 gateway signs each decision and sends the signature to the others. A signature is stored with a

@@ -50,4 +50,4 @@ in seven intervals with the skew, and 15.6 to 19.7 s in five without. At 40,000 
 ## Not built
 
 Credits from hop to hop. A site still repeats its request until it is answered: 2.5 requests per receipt at 40,000 sites,
-down from 7.1.
+down from 7.1. [Backlog notices](inlets.md#repetitions) have since taken their place.
