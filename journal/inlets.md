@@ -69,8 +69,12 @@ The rig's first inlets were whole nodes. 1,400 of them took all its cores for di
 The saves are slower on these cores, because the rig has 1,250 more threads, and a receipt no longer shares a datagram with others. After that run the gateway's end
 stopped probing every second, which halves an idle link's datagrams.
 
+40,000 real sites on 100 hosts, with a host per gateway, in one run that also had [the bodies outside the log](../docs/gateway-log.md): the median save took 14.7 s,
+the p99 16.8 s and the slowest **21.9 s**, and 99.3% of the links matched. The run before both changes had 16.0 s and a slowest of 19.0 s. Of the 13 sites that took
+over 20 s, six ran on one host, the slowest among them. Why that host was late is not traced. The gateways were nearly idle.
+
 4,000 simulated sites with inlets saved in at most 14.7 s, with all links matched and a slowest response of 0.16 s. Of the fresh seeds 91000001 to 91000300 of
-`--settlement`, the same one fails with and without `--inlets`, by a late save.
+`--settlement`, the same one fails with and without `--inlets`, by a late save. None of 92000001 to 92001000 fails with it.
 
 ## Open
 
