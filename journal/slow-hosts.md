@@ -39,7 +39,7 @@ The last bound is that a result is renewed for 60 s. Epochs now fail only if a s
 | A slow site abstains from the epochs | If all hosts are slow, that is the drop to 0 W. Reasoned |
 | Reset a failed link in every unfinished epoch | A host's 400 sites have thousands of neighbors, whose corrections cross a tenth of the mesh and meet the next stall. Reasoned |
 | A straggler's last offer stays in the sum | It needs the straggler's curve in the announcement, which [the takeover](takeover.md#options) rejected. Reasoned |
-| **Wait if a quarter of the initiator's neighbors stall. Otherwise omit, and move the slow sites' power into reserve** | In use |
+| **Wait if a quarter of the initiator's neighbors stall. Otherwise omit, and move the slow sites' power into reserve** | In use, with a timeout that grows (below) |
 
 A site in reserve offers 0 W at its inner knots and its limits at the outer ones. If all sites did so, they would still deliver the command, split by their limits.
 
@@ -50,6 +50,22 @@ A site in reserve offers 0 W at its inner knots and its limits at the outer ones
 | `half` | 2.05 / 9.9, 63% | 0.77 / 4.3, 85% | Not run: the reserve does not apply |
 
 The last two columns of the first two rows also have the takeover's changes of the same day. I designed on these scenarios.
+
+## 40,000 real sites, and what they changed
+
+That design ran once on 100 hosts (`5bcb80e1`). The fleet kept its power, and the p99 response was 2.94 s instead of 5.65 s. But for 50 s the hosts were starved,
+epochs took 2.3 to 5.6 s, and every result omitted 2 to 326 running sites, which broke `truthful_status`. The initiator's log shows the first two causes, and I read the third in the code.
+
+| Cause | Change |
+|---|---|
+| For [mobile links](mobile-links.md) I had let the period stretch only beyond epochs of 3 s, so it stayed at 0.5 to 0.75 s | It stretches by the time in queues, which the least round trip separates from distance. Only multiples are used: a period that changed with every epoch put two late sites a step off |
+| A quarter of the initiator's neighbors stalled for at most 0.28 s, and the slowest hosts for longer | The timeout also grows while totals omit withdrawn sites, which are known to be running |
+| Queues raised the reply timeout, which turned on the copies of slow links and so added load | Copies follow the least round trip |
+
+Doubling the timeout at each such total halved the worst error with 15% of 1,000 sites stalling (11.7 to 5.7%), but raised the p99 response from 3.6 to 6.6 s, and that of `two`
+from 3.0 to 6.0 s, probably because slower epochs delay the move into reserve. Other changes landed between those builds. It now grows by 0.1 s per total.
+When stalls become common, the initiator also discards the totals with withdrawals of the epochs that did not wait. One of those had omitted 48 of 100 running sites, and cost 27% for 2 s.
+**None of these changes has run on a cluster.**
 
 ## Open
 

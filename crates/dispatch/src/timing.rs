@@ -11,10 +11,6 @@ use std::time::Duration;
 pub const MAX_TRANSIENT: Duration = Duration::from_millis(2_600);
 /// An announcement crosses the mesh once and an epoch twice, so this share of the latency includes a margin.
 const LEAD_SHARE: f64 = 0.6;
-/// The period grows with the latency so that about this many epochs are unfinished at most. Without
-/// that, an overloaded fleet starts epochs faster than it finishes them and never recovers.
-const UNFINISHED_EPOCH_COUNT: u32 = 6;
-const MAX_STRETCHED_PERIOD: Duration = Duration::from_secs(3);
 /// Each write restarts a revert timer, so the survivors know a dead site's last one only if there is one per
 /// period. A smaller fleet needs finer steps, because one site's step is a larger part of its tolerance.
 const STEP_INTERVAL_PER_SITE: Duration = Duration::from_micros(600);
@@ -42,13 +38,10 @@ impl LeaseTiming {
     /// Bounds what an announcement can state.
     pub const MAX_LATENCY: Duration = Duration::from_secs(30);
 
-    /// `base_period` is the manifest's.
-    pub fn new(base_period: Duration, latency: Duration) -> Self {
-        let latency = latency.min(Self::MAX_LATENCY);
-        let stretched_period = (latency / UNFINISHED_EPOCH_COUNT).min(MAX_STRETCHED_PERIOD);
+    pub fn new(period: Duration, latency: Duration) -> Self {
         Self {
-            period: base_period.max(stretched_period),
-            latency,
+            period,
+            latency: latency.min(Self::MAX_LATENCY),
         }
     }
 

@@ -16,6 +16,8 @@ pub struct LinkActivity {
     /// That of the first request without a reply, if the link has timed out.
     pub unanswered_since: Option<Instant>,
     pub round_trip: Duration,
+    /// The part of it that no queue causes.
+    pub least_round_trip: Duration,
     /// The longest recent stall of the peer's host, or zero.
     pub recent_stall: Duration,
 }

@@ -129,7 +129,8 @@ impl HostileNeighbor {
             time: None,
             // The target stays in service while the claimed age is under half of the latency.
             latency_ms: 30_000,
-            base_period: Default::default(),
+            period: Default::default(),
+            is_stall_common: false,
             duration_ms: 30_000,
             suspects_loss: false,
             tolerated_stall: Default::default(),

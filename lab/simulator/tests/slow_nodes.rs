@@ -103,9 +103,9 @@ fn survivors_on_mobile_links_replace_lost_sites_soon_after_their_inverters_rever
 
 #[test]
 fn reversal_does_not_wait_for_a_host_that_stalls_repeatedly() {
-    const STALL_S: f64 = 1.3;
-    const STALL_PERIOD_S: f64 = 1.7;
-    let stall_times_s = (0..12).map(|index| FAULT_TIME_S + STALL_PERIOD_S * f64::from(index));
+    const STALL_S: f64 = 0.9;
+    const STALL_PERIOD_S: f64 = 2.3;
+    let stall_times_s = (0..10).map(|index| FAULT_TIME_S + STALL_PERIOD_S * f64::from(index));
     let faults = Vec::from_iter(
         stall_times_s.map(|time_s| build_fault(FaultAction::Pause, 0..4, time_s, STALL_S)),
     );

@@ -15,6 +15,8 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(60);
 const EARLY_SAMPLE_COUNT: u8 = 8;
 /// Two samples in a row below the estimate by this factor replace it. Jitter does not explain them.
 const RECOVERY_DIVISOR: u32 = 4;
+/// The least round trip rises by this much per sample, so that it follows a longer path within about a minute.
+const LEAST_ROUND_TRIP_RISE: Duration = Duration::from_millis(1);
 const MIN_RETRY_MARGIN: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// At 2% loss each way, five requests all fail with probability 1e-7. A false verdict only takes the
@@ -37,9 +39,9 @@ const MAX_INTERRUPTION: Duration = Duration::from_millis(1100);
 /// Covers the probes and replies that are in flight on a link whose timeout has become far too short.
 const SEND_HISTORY_LENGTH: u64 = 128;
 
-/// Whether a link is too slow to leave every loss to a retransmission.
-pub fn needs_copies(reply_timeout: Duration) -> bool {
-    reply_timeout > COPY_DELAY * 4
+/// Whether a link is too slow to leave every loss to a retransmission. Queues do not count, since copies would add to them.
+pub fn needs_copies(least_round_trip: Duration) -> bool {
+    least_round_trip > COPY_DELAY * 3
 }
 
 #[derive(Clone, Copy)]
@@ -86,6 +88,8 @@ pub struct Liveness {
     is_timer_restarted: bool,
     round_trip: Duration,
     round_trip_deviation: Duration,
+    /// The part of the round trip that no queue causes. Zero before the first sample.
+    least_round_trip: Duration,
     /// Only a datagram that was sent at this time or later gives the next round-trip sample.
     sampled_at: Instant,
     previous_sample: Duration,
@@ -113,6 +117,7 @@ impl Liveness {
             retry_at: None,
             is_timer_restarted: false,
             round_trip: INITIAL_ROUND_TRIP,
+            least_round_trip: Duration::ZERO,
             round_trip_deviation: INITIAL_ROUND_TRIP / 4,
             sampled_at: Instant::default(),
             previous_sample: Duration::MAX,
@@ -132,6 +137,10 @@ impl Liveness {
         self.round_trip
     }
 
+    pub fn needs_copies(&self) -> bool {
+        self.is_up && needs_copies(self.least_round_trip)
+    }
+
     pub fn get_activity(&self, now: Instant, peer: NodeId) -> LinkActivity {
         let request = self.request.filter(|_| !self.is_up && self.has_timed_out);
         LinkActivity {
@@ -139,6 +148,7 @@ impl Liveness {
             heard_until: self.heard_until,
             unanswered_since: request.map(|request| request.sent_at),
             round_trip: self.round_trip,
+            least_round_trip: self.least_round_trip,
             recent_stall: self.get_recent_stall(now),
         }
     }
@@ -326,6 +336,10 @@ impl Liveness {
             (self.round_trip, self.round_trip_deviation) = (longer_sample, longer_sample / 2);
         }
         (self.sampled_at, self.previous_sample) = (now, round_trip);
+        self.least_round_trip = match self.sample_count {
+            0 => round_trip,
+            _ => round_trip.min(self.least_round_trip + LEAST_ROUND_TRIP_RISE),
+        };
         let is_restart = self.sample_count == 0
             || (self.sample_count < EARLY_SAMPLE_COUNT && round_trip < self.round_trip / 2);
         self.sample_count = self.sample_count.saturating_add(1);
@@ -351,7 +365,7 @@ impl Liveness {
                 .max(timeout)
         } else if retry_count + 1 >= REQUESTS_PER_TIMEOUT {
             timeout
-        } else if !needs_copies(timeout) {
+        } else if !self.needs_copies() {
             timeout / OVERLAPPING_REQUEST_COUNT
         } else if retry_count == 0 && now - self.acknowledged_at < timeout {
             // The peer is running, so one request probably repairs the loss.

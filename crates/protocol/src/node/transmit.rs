@@ -2,7 +2,7 @@
 
 use super::neighbor::{Neighbor, has_loss_bursts};
 use super::{Direction, Node};
-use crate::link::{Wait, needs_copies};
+use crate::link::Wait;
 use crate::wire::datagram::{LinkHeader, MAX_PLAINTEXT_LENGTH};
 use crate::wire::frame::{Frame, MAX_TIME_FRAMES_LENGTH, UnknownFrame};
 use crate::wire::{MAX_DATAGRAM_LENGTH, MAX_RECORD_OVERHEAD};
@@ -129,7 +129,7 @@ impl Node {
     fn write_epoch_frames(&mut self, now: Instant, link_index: usize, output: &mut &mut [u8]) {
         let max_length = self.rounds.epochs.get_max_frame_length();
         let liveness = &self.neighbors[link_index].link.liveness;
-        let is_link_slow = liveness.is_up() && needs_copies(liveness.get_reply_timeout());
+        let is_link_slow = liveness.needs_copies();
         while output.len() >= max_length
             && let Some(mut frame) = self.rounds.epochs.poll_frame(now, link_index, is_link_slow)
         {

@@ -10,7 +10,7 @@ use crate::context::LinkActivity;
 use crate::fleet_clock::{Attendance, StatedTime};
 use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
 use crate::wire::lanes::{Gathered, Layout};
-use nexbridge_dispatch::{LaneUnit, Topic};
+use nexbridge_dispatch::{LaneUnit, LeaseTiming, Topic};
 use nexbridge_types::battery::REVERT_TIMEOUT;
 use nexbridge_types::limit::LimitKind;
 use nexbridge_types::{FleetParameters, GatewaySet, Instant, RoundReport};
@@ -36,13 +36,16 @@ impl Rounds {
         // An epoch that has yet to finish shows a longer duration before any total does.
         let duration =
             (self.issuer.latency.get_duration()).max(self.measure_unfinished_time(now, id.rank));
-        let latency = self.issuer.latency.limit_latency(duration);
+        let links = (context.list_link_activities)();
+        self.issuer.latency.handle_links(&links);
+        let LeaseTiming { period, latency } =
+            (self.issuer.latency).build_timing(parameters.get_epoch_period(), duration);
         let stop = context.command.flood.stop;
         // Under bursts of loss, silence means nothing.
         let is_silence_suspect = !(context.get_link_sets)().has_loss_bursts;
         let circulation_cap = (context.command.limits)
             .find_lowest(LimitKind::Circulating, self.get_trusted_time(now));
-        let links = (context.list_link_activities)();
+        let common_stall = find_common_stall(&links);
         let mut statement = Statement {
             layout: Layout::from_level(parameters.get_active_level()),
             topic: Topic::select_for_epoch(id.sequence, circulation_cap.is_some()),
@@ -64,8 +67,11 @@ impl Rounds {
             suspects_loss: (self.silence_found_at.take())
                 .is_some_and(|time| now - time < REVERT_TIMEOUT)
                 && is_silence_suspect,
-            base_period: parameters.get_epoch_period().into(),
-            tolerated_stall: find_common_stall(&links).into(),
+            period: period.into(),
+            tolerated_stall: common_stall
+                .max(self.timeout_extension.get_duration())
+                .into(),
+            is_stall_common: !common_stall.is_zero(),
             held_commands: self.issuer.list_held_commands(now).map(Into::into),
             basis: Basis::None,
             circulation_cap,
@@ -268,6 +274,14 @@ impl Rounds {
             let reply_timeout = (context.get_reply_timeout)();
             // Under bursts of loss, the silence of a link shows nothing about its peer.
             let mut links = (context.list_link_activities)();
+            (self.timeout_extension).handle_total(finished.withdrawn_count, &links);
+            // Its links have timed out on stalls, for which the next epochs wait.
+            if finished.withdrawn_count > 0
+                && !epoch.announcement.statement.is_stall_common
+                && self.stalls.is_stall_common
+            {
+                continue;
+            }
             links.retain(|_| !(context.get_link_sets)().has_loss_bursts);
             let target = commanded_power.filter(|_| finished.has_quorum);
             let (statement, result) = (&epoch.announcement.statement, &finished.gathered.result);

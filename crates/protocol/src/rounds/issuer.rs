@@ -11,7 +11,6 @@ use super::loss::Evidence;
 use super::losses::Losses;
 use crate::command::HeldLease;
 use crate::context::LinkActivity;
-use crate::wire::announcement::build_timing;
 use crate::wire::lease::AnnouncedLease;
 use nexbridge_dispatch::{INSTANT_MARGIN, LeaseTimes, LeaseTiming};
 use nexbridge_types::battery::REVERT_TIMEOUT;
@@ -89,11 +88,7 @@ impl Issuer {
 
     fn get_usual_timing(&self, parameters: &FleetParameters) -> LeaseTiming {
         let duration = self.latency.get_duration();
-        build_timing(
-            parameters.get_epoch_period(),
-            duration,
-            self.latency.limit_latency(duration),
-        )
+        (self.latency).build_timing(parameters.get_epoch_period(), duration)
     }
 
     /// Takes the lease that this node holds after each of its announcements.

@@ -48,7 +48,7 @@ use open_epoch::OpenEpoch;
 use probes::Probes;
 use rand::Rng;
 use repetitions::Repetitions;
-use stalls::OwnStalls;
+use stalls::{OwnStalls, TimeoutExtension};
 use std::collections::VecDeque;
 use terms::{Participation, TermHistory};
 
@@ -95,6 +95,7 @@ pub struct Rounds {
     gateway_terms: TermHistory,
     site_terms: TermHistory,
     issuer: Issuer,
+    timeout_extension: TimeoutExtension,
     pending_leases: VecDeque<PendingLease>,
     heard_lease: Option<HeardLease>,
     lateness: LatenessDetector,
@@ -134,6 +135,7 @@ impl Rounds {
             gateway_terms: TermHistory::new(now),
             site_terms: TermHistory::new(now),
             issuer: Issuer::default(),
+            timeout_extension: TimeoutExtension::default(),
             pending_leases: VecDeque::new(),
             heard_lease: None,
             lateness: LatenessDetector::default(),
@@ -359,6 +361,7 @@ impl Rounds {
         if id.rank.is_gateway_term() {
             self.plan_probes(context, statement, started_at);
             self.stalls.tolerated_stall = statement.tolerated_stall.into();
+            self.stalls.is_stall_common = statement.is_stall_common;
             if statement.suspects_loss {
                 (self.suspected_at, self.is_suspicion_new) = (started_at, true);
             }

@@ -18,6 +18,8 @@ use std::time::Duration;
 pub const MAX_STATEMENT_LENGTH: usize = 768;
 /// The encoded length of an announcement without that of its statement.
 const ANNOUNCEMENT_OVERHEAD: usize = 71;
+/// Slow epochs stretch a shorter period of the manifest up to this one.
+pub(crate) const MAX_STRETCHED_PERIOD: Duration = Duration::from_secs(3);
 const SIGNATURE_DOMAIN: &[u8] = b"nexbridge announcement v2\0";
 
 /// Identifies one node's term as initiator.
@@ -110,14 +112,16 @@ pub struct Statement {
     /// Whether a neighbor of the initiator has just fallen silent, so that many other sites may have. Only a gateway's
     /// counts.
     pub suspects_loss: bool,
-    /// Extends the least timeout of every link, because much of the fleet stalls for this long. Only a gateway's counts.
+    /// Extends the least timeout of every link, because hosts stall. Only a gateway's counts.
     pub tolerated_stall: Milliseconds,
+    /// Whether so many hosts stall that their sites must keep their shares. Only a gateway's counts.
+    pub is_stall_common: bool,
     /// The measured duration of an epoch.
     pub duration_ms: u16,
     /// That duration, as far as it shows how long an announcement travels.
     pub latency_ms: u16,
-    /// The period in the initiator's manifest, so that all sites change theirs together. Only a gateway's counts.
-    pub base_period: Milliseconds,
+    /// That of the initiator's manifest, or a longer one while epochs are slow.
+    pub period: Milliseconds,
     /// The epoch sums the power that its basis assigns to the omitted sites at these two commands.
     pub held_commands: [CoarsePower; 2],
     pub basis: Basis,
@@ -159,16 +163,14 @@ impl Statement {
     }
 
     pub(crate) fn get_timing(&self, parameters: &FleetParameters) -> LeaseTiming {
-        let base_period = if self.initiator.is_gateway() {
-            Duration::from(self.base_period).max(INSTANT_MARGIN)
+        let (period, base_period) = (Duration::from(self.period), parameters.get_epoch_period());
+        let period = if self.initiator.is_gateway() {
+            period.max(INSTANT_MARGIN)
         } else {
-            parameters.get_epoch_period()
+            period.min(MAX_STRETCHED_PERIOD).max(base_period)
         };
-        build_timing(
-            base_period,
-            self.get_duration(),
-            Duration::from_millis(self.latency_ms.into()),
-        )
+        let latency = Duration::from_millis(self.latency_ms.into());
+        LeaseTiming::new(period, latency.min(self.get_duration()))
     }
 }
 
@@ -192,19 +194,6 @@ impl fmt::Display for Statement {
             times.ramp_duration.0,
             times.end.0
         )
-    }
-}
-
-/// The period follows the `duration` of an epoch, and all other times the `latency`.
-pub(crate) fn build_timing(
-    base_period: Duration,
-    duration: Duration,
-    latency: Duration,
-) -> LeaseTiming {
-    let timing = LeaseTiming::new(base_period, duration);
-    LeaseTiming {
-        latency: timing.latency.min(latency),
-        ..timing
     }
 }
 
