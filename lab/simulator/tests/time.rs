@@ -125,3 +125,26 @@ fn repair_of_a_wrong_fleet_time_bills_all_energy_once_and_moves_no_power() {
         );
     }
 }
+
+/// A known issue: an era of its own would outrank the later commands of a gateway majority that is only cut off.
+#[test]
+#[should_panic(expected = "it takes no setpoint")]
+fn gateway_without_a_majority_shows_a_setpoint_after_a_blackout() {
+    let (nodes, mut scenario) = (list_nodes(), build_scenario(60.0));
+    let (returning_nodes, lost_gateways) = nodes.split_at(nodes.len() - 2);
+    let outages = [(returning_nodes, Some(3.0)), (lost_gateways, None)];
+    scenario.faults = Vec::from_iter(outages.map(|(nodes, duration_s)| Fault {
+        time_s: 25.0,
+        action: FaultAction::Kill,
+        nodes: nodes.to_vec(),
+        duration_s,
+        value: None,
+    }));
+    let mut simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+    simulation.advance_to(27.0);
+    nodes.iter().for_each(|id| simulation.reboot_machine(*id));
+    simulation.advance_to(55.0);
+    let status = &simulation.fetch_statuses()[0];
+    assert_eq!(status.reachable_site_count, Some(SITE_COUNT));
+    assert_eq!(status.commanded_w, 1_000_000, "it takes no setpoint");
+}
