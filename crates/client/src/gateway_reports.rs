@@ -115,9 +115,10 @@ impl GatewayReports {
         Some(report?.clock)
     }
 
-    /// Returns the highest rank below `limit` that a gateway has reported.
-    pub fn find_highest_rank(&self, now: Instant, limit: u64) -> Option<u64> {
-        let ranks = (self.iterate_recent(now)).map(|report| report.clock.ticket.highest_rank);
+    /// Returns the highest rank below `limit` that a gateway has reported to a request from before `deadline`.
+    pub fn find_highest_rank(&self, now: Instant, limit: u64, deadline: Instant) -> Option<u64> {
+        let reports = (self.iterate_recent(now)).filter(|report| report.clock.sent_at < deadline);
+        let ranks = reports.map(|report| report.clock.ticket.highest_rank);
         ranks.filter(|rank| *rank < limit).max()
     }
 }

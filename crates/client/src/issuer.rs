@@ -18,6 +18,7 @@ use nexbridge_types::{
     FleetParameters, FleetTime, GatewaySet, Instant, MeshTime, Power, SecretKey, Setpoint, Signed,
 };
 use std::ops::Range;
+use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Command {
@@ -108,7 +109,9 @@ impl Issuer {
         if clock.is_in_era(self.own_rank) {
             rank = rank.max(self.own_rank + u64::from(self.own_rank != previous_rank));
         }
-        match self.reports.find_highest_rank(now, window_end) {
+        // A later reply may report a newer command, whose slow connection has lowered its rank into the window.
+        let deadline = given_at + Duration::from_millis(CONCURRENCY_WINDOW_MS);
+        match self.reports.find_highest_rank(now, window_end, deadline) {
             // The step clears the renewals of a client that signs fleet times, and its random part separates two clients.
             Some(other) if other >= rank && other != previous_rank => {
                 other + MeshTime::RANKS_PER_MS + random_number % MeshTime::RANKS_PER_MS

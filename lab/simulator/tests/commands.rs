@@ -191,3 +191,15 @@ fn setpoint_that_a_rebooted_majority_has_numbered_by_a_fast_clock_outranks_no_la
     script.add_command(3.6, build_setpoint(600), &[0, 1, 2], 0);
     script.assert_rules_hold();
 }
+
+/// The newer setpoint's rank is 0.17 s early, so it lies within 0.2 s of the line's.
+#[test]
+fn waiting_line_does_not_pass_a_newer_setpoint_over_a_slow_connection() {
+    let mut script = Script::new(3, 30.0);
+    script.add_command(2.0, build_setpoint(400), &[0, 1, 2], 5);
+    script.add_command(2.3, build_setpoint(-500), &[0, 1, 2], 0);
+    if let Some((_, Step::StartClient(client))) = script.0.steps.last_mut() {
+        client.latency = Duration::from_millis(170);
+    }
+    script.assert_rules_hold();
+}
