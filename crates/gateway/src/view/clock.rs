@@ -91,11 +91,17 @@ impl ViewClock {
                 "Settlement waits for the time, because {reason}; correct the clocks, or {ADVICE}"
             )
         } else {
-            let error_ms = (self.status.agreed_error_ms).filter(|error_ms| {
-                self.status.is_anchored && error_ms.unsigned_abs() > MAX_SILENT_ERROR_MS
+            let errors_ms = [
+                ("The", self.status.agreed_error_ms),
+                ("The sites'", self.status.site_error_ms),
+                ("The gateways'", self.status.gateway_error_ms),
+            ];
+            let (owner, error) = errors_ms.into_iter().find_map(|(owner, error_ms)| {
+                let is_large =
+                    self.status.is_anchored && error_ms?.unsigned_abs() > MAX_SILENT_ERROR_MS;
+                is_large.then_some((owner, describe_lead(error_ms?)))
             })?;
-            let error = describe_lead(error_ms);
-            format!("The clocks are {error} the fleet time; correct them, or {ADVICE}")
+            format!("{owner} clocks are {error} the fleet time; correct them, or {ADVICE}")
         };
         Some(Alarm {
             severity: Severity::Warning,
@@ -121,4 +127,30 @@ impl ViewClock {
 fn describe_lead(lead_ms: i64) -> String {
     let direction = if lead_ms > 0 { "ahead of" } else { "behind" };
     format!("{:.0} s {direction}", lead_ms.unsigned_abs() as f64 / 1e3)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn anchor_that_most_sites_or_most_gateways_contradict_raises_an_alarm() {
+        for (gateway_error_ms, site_error_ms, expected) in [
+            (0, -60_000, Some("The sites' clocks are 60 s behind")),
+            (6_000, 0, Some("The gateways' clocks are 6 s ahead of")),
+            (5_000, -5_000, None),
+        ] {
+            let mut clock = ViewClock::new(Instant(0), FleetTime(0));
+            clock.status = ClockStatus {
+                is_anchored: true,
+                agreed_error_ms: None,
+                gateway_error_ms: Some(gateway_error_ms),
+                site_error_ms: Some(site_error_ms),
+            };
+            let alarm = clock.find_alarm(Instant(0), &Status::default());
+            let subject =
+                (alarm.as_ref()).and_then(|alarm| alarm.message.split(" the fleet time").next());
+            assert_eq!(subject, expected);
+        }
+    }
 }
