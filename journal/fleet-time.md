@@ -1,5 +1,7 @@
 # Fleet time after a restart of every node
 
+[The mesh time](mesh-time.md) has replaced most of this design.
+
 ## Problem
 
 Fleet time lived only in memory, and a cold start took it from one gateway's wall clock. Nine of 10,000

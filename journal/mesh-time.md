@@ -35,11 +35,49 @@ renumbering and backdating, the medians of medians, the site clocks, and the con
   and may have led the log. Only an announcement applies one now.
 - A rebooted gateway and one site, both 1.5 s fast, set the anchor at a merge, between the hints of two running sites. One site that
   carries an anchor now vetoes clocks that contradict it, and supplies the exact value otherwise.
-- I expected the code to shrink by 1,500 lines. See below.
+- A gateway took the median of its sites' times before it discarded those of an outdated era, and those sites declined its provisional
+  epochs. It never got a time (command seed 92,000,280).
+- I let every unacknowledged command pass those within 0.2 s of it. A line that had waited 8 s then passed a newer one, whose slow connection
+  had lowered its rank (93,002,365). Only a reply to a request from that window counts now.
+- The alarm needed clocks that agree, so an anchor from the only gateway's clock stayed silent against all sites. A review on real processes found that.
+
+## The station
+
+A manual setpoint locks the IEC 104 station out until `hand-back`. The station signs `is_remote`, so a relay cannot change it, and no manifest needs a
+role. A third kind of order in the stop's register was not built: it would store an entry for every manual setpoint. Instead the gateways keep the
+manual setpoint or hand-back with the highest rank. Their check alone is too weak, because a cut-off gateway can take the station's setpoint, which has
+the higher rank at the merge. So announcements state the lock, and every node applies it. The guess of a delay from earlier time tags is deleted.
+
+## Result
+
+| Measure | Before | After |
+|---|---|---|
+| Known issues of commands, before the review's | 12 | 3 |
+| Failing fresh seeds of the command campaign | 3 of 1,000 | 1 of 3,000 (93,000,000 on), and after its fix none of the first 500 from 96,000,000 |
+| Two rules under wrong gateway clocks | Exempt | Checked |
+| Lines without tests | 5,079 in 0.3.0, and 6,021 with causal stops | About 6,800, with the hooks of the limits |
+
+The 32 scripts of the command bugs and that of the blackout passed on real processes, twice. In the general campaign, 7 of 300 fresh seeds fail
+(95,000,000 on), with no run of the parent beside them. 95,000,049 is this design's minority after a blackout. In 95,000,066 the power returns 0.4 s late
+after one, perhaps because of the announcement that an era costs. The others break the balance or the power's bounds, and are not traced.
+
+I expected the code to shrink by 1,500 lines, and it grew. The count covers the stop, the clocks, the flood, the gateway's checks and routes, the client and
+the station's ordering. The guesses were short. What replaces them has parts that the estimate omitted: the conversion for clients that sign fleet times,
+the provisional era, the vote with its alarms, two new commands, and the lock.
 
 ## Costs
 
-- Gateways whose clocks are all wrong, or the only gateway, were outvoted after a blackout. Now settlement waits for the operator, unless a time
-  service tells the two cases apart.
-- A line that no gateway had accepted before a blackout is refused afterward.
-- Every datagram to a gateway has a hint of about 40 bytes, and an announcement is up to 22 bytes longer.
+- Gateways whose clocks were all wrong were outvoted after a blackout. Now settlement waits for the operator, unless a time service tells the two cases apart.
+  If no site's clock has a vote, the gateways' decide alone, as before, also if there is only one.
+- After a blackout, a gateway without a majority takes no release and no ordinary setpoint, and its sites book nothing. Before, most sites were enough.
+  An era of its own would outrank the later commands of a majority that is only cut off.
+- A line that no gateway had accepted before a blackout is refused afterward, and a new era takes one announcement more.
+- Every datagram to a gateway has a hint of about 40 bytes, and an announcement is up to 23 bytes longer. The traffic was not measured.
+
+## Open
+
+- The settlement log does not record the anchor. The command log has `set_time`, and the events have each step.
+- The initiator could start the announcement that begins an era at once, instead of a period later.
+- A gateway with an empty disk counts toward the majority that vouches for the highest stored rank.
+- `status --events` sorts by fleet time, so after a step back the new events precede the old ones.
+- No host with a synchronized clock was available, so only the protocol's tests have covered that flag.

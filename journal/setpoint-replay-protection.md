@@ -1,5 +1,7 @@
 # A stored sequence, an issue time, and no disk write before forwarding
 
+[The mesh time](mesh-time.md) has replaced most of this design.
+
 A signed setpoint stays valid as bytes forever. Running nodes refuse a sequence that is not above their
 newest, but they keep it in memory only. After a restart of the fleet, anyone who had recorded an old
 request could command its power again for its whole lifetime.
