@@ -481,3 +481,51 @@ fn most_machines_that_reboot_with_equally_wrong_clocks_do_not_move_a_running_sit
     reboot_hosts(&mut network, (0..9).filter(|index| *index != 5));
     assert_error(&mut network, 30, 5..6, 0);
 }
+
+/// A known issue: a clock that has gone back has no vote, so the gateway's clock is the whole majority.
+#[test]
+#[should_panic(expected = "has an error of Some(")]
+fn only_gateway_does_not_anchor_alone_beside_sites_whose_clocks_have_gone_back() {
+    let mut network = start_ring(6, 1);
+    set_wall_offsets(&mut network, 0..6, -15_000);
+    set_wall_offsets(&mut network, 6..7, DAY_MS);
+    reboot_hosts(&mut network, 0..7);
+    for _ in 0..10 {
+        network.run_for(1.0);
+        let error_ms = get_error_ms(&network, 0);
+        assert!(
+            error_ms.is_none_or(|error_ms| error_ms.abs() < 50),
+            "site 0 has an error of {error_ms:?} ms"
+        );
+    }
+}
+
+/// A known issue: only gateways store the highest rank, and one with an empty disk counts toward their majority.
+#[test]
+#[should_panic(expected = "total power is")]
+fn superseded_hold_does_not_return_after_a_blackout_with_an_empty_gateway_disk() {
+    let mut network = start_ring(6, 3);
+    let hold_rank = get_mesh_time(&network, 8).to_rank();
+    network.submit_setpoint(8, network.build_setpoint(hold_rank, 600_000, 10_000));
+    network.run_for(2.0);
+    network.partition(&[8]);
+    network.run_for(4.0);
+    let newer_rank = get_mesh_time(&network, 6).to_rank();
+    network.submit_setpoint(6, network.build_setpoint(newer_rank, -600_000, 10_000));
+    network.run_for(3.0);
+    let states = [7, 8].map(|index| network.hosts[index].node.get_command_state());
+    assert_eq!(
+        states.map(|state| state.confirmed_rank),
+        [newer_rank, hold_rank]
+    );
+
+    network.machines[6].saved_clock = None;
+    reboot_hosts(&mut network, 0..9);
+    network.hosts[7].is_paused = true;
+    network.hosts[8].node.restore_command_state(states[1]);
+    network.blocked.clear();
+    network.run_for(10.0);
+    network.submit_setpoint(8, network.build_setpoint(hold_rank, 600_000, 10_000));
+    network.run_for(2.0);
+    network.assert_power(0..6, 0);
+}

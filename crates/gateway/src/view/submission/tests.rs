@@ -236,6 +236,32 @@ fn hold_in_fleet_time_outlasts_a_new_anchor_and_outranks_no_later_command() {
     }
 }
 
+/// A known issue: the gateway converts the old `sequence` with the new anchor, which raises its rank by the step.
+#[test]
+#[should_panic(expected = "the superseded hold is accepted")]
+fn superseded_hold_in_fleet_time_stays_refused_after_a_step_back() {
+    let mut gateway = Gateway::start(ERA);
+    gateway.handle_round(0b111, 0);
+    let sequence = (FLEET_TIME.0 - 10_000) * 1000;
+    let hold = build_setpoint(sequence, FLEET_TIME.0);
+    assert_eq!(gateway.find_refusal(&hold), None);
+    assert_eq!(gateway.find_refusal(&gateway.build_setpoint(4_000)), None);
+    let renewal = build_setpoint(sequence + 1, FLEET_TIME.0);
+    assert_eq!(
+        gateway.find_refusal(&renewal),
+        Some(RefusalCode::StaleSequence)
+    );
+
+    let fleet_time = FleetTime(FLEET_TIME.0 - 8_000);
+    assert_eq!(gateway.set_fleet_time(0, fleet_time), None);
+    assert_eq!(gateway.view.build_status(NOW).fleet_time_ms, fleet_time.0);
+    let renewal = build_setpoint(sequence + 2, fleet_time.0);
+    assert!(
+        gateway.find_refusal(&renewal).is_some(),
+        "the superseded hold is accepted"
+    );
+}
+
 #[test]
 fn manual_setpoint_locks_out_remote_ones_until_a_later_hand_back() {
     let mut gateway = Gateway::start(ERA);
