@@ -67,7 +67,7 @@ Of 1,000 fresh runs of `--random-faults 92000000-92000999 --limits`, half with f
 
 ## Open
 
-- No command is timed at 50 or 4,000 sites, and no large capped fleet is simulated. Among 20 simulated sites, a cap is `delivered` after 5 to 6 s.
+- No command is timed at more than [50 sites](mesh-time-review.md#the-cap), and no large capped fleet is simulated. Among 20 simulated sites, a cap is `delivered` after 5 to 6 s.
   A share of a small cap among 100,000 sites may round to zero lane units.
 - `privacy audit --observer member --cap` has no result yet. A run with 75 sites needs over 20 CPU-minutes.
 - The random faults have no timed limits.
