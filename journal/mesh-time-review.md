@@ -10,7 +10,7 @@ The first five are [known issues](../docs/known-issues.md), and the first three 
 
 | Trigger | Result | Cause |
 |---|---|---|
-| A blackout. The sites' clocks go back by an hour, and those of all gateways, or of the only one, are a day ahead | The fleet anchored a day ahead. There was no alarm, and `set-time` from a right clock needed `--force` | A clock that has gone back has no vote, so one gateway is a majority. The alarm needed clocks that agree |
+| A blackout. The sites' clocks go back by an hour, and those of all gateways, or of the only one, are a day ahead | The fleet anchored a day ahead. There was no alarm, and `set-time` from a right clock needed `--force` | A clock that has gone back has no vote, so one gateway is a majority. The alarm needed clocks that agree. Since c8560b3a, a rerun with one gateway raises it |
 | A client holds 1 MW through g2, which is cut off. Another commands -2 MW. After a blackout, g0 has an empty disk and g1 stays down | 1 MW until g1 returned. Release 0.3.0 delivers it too | Only gateways store the highest rank, and an empty one counts toward their majority |
 | A hold in fleet time is superseded 6 s after its start. After 11 s, `set-time` steps back by 8 s | Its next renewal was accepted and delivered | The gateway converts the old `sequence` with the new anchor. The client must renew after it was superseded, and the step must lie between those two ages |
 | The fleet time is 2 hours behind. `limit --for 90min`, then `set-time` | The cap ended after 24 s, and circulation rose from 0.29 to 1.67 MW. `set-time` did not mention it | `--for` stores an end in fleet time |
