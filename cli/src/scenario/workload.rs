@@ -35,6 +35,9 @@ pub struct Arguments {
     /// As for `scenario generate`
     #[arg(long, value_name = "POPULATION", value_parser = build_name_parser::<TimerPopulation>())]
     timers: Option<TimerPopulation>,
+    /// Give the gateways a grid meter
+    #[arg(long)]
+    grid_meter: bool,
     /// Keep each run's scenario and report in DIRECTORY/WORKLOAD-SEED
     #[arg(long, value_name = "DIRECTORY")]
     output: Option<PathBuf>,
@@ -84,11 +87,12 @@ fn simulate_seed(
     seed: u64,
     is_parallel: bool,
 ) -> Result<SeedOutcome> {
-    let scenario = generate_scenario(&GeneratorOptions {
+    let mut scenario = generate_scenario(&GeneratorOptions {
         inverters: arguments.inverters,
         timers: (arguments.timers).unwrap_or(TimerPopulation::from_inverters(arguments.inverters)),
         ..workload.build_options(arguments.sites, seed)
     })?;
+    scenario.settings.has_grid_meter = arguments.grid_meter;
     let directory = (arguments.output.as_ref()).map(|path| path.join(format!("{workload}-{seed}")));
     if let Some(directory) = &directory {
         scenario.save(directory)?;

@@ -21,7 +21,7 @@ pub struct BatteryProcess {
     log_path: PathBuf,
     /// Sorted by site id.
     devices: Vec<DeviceAddress>,
-    /// `None` unless this process has the batteries of the whole fleet.
+    /// `None` unless the scenario has one and this process has the batteries of the whole fleet.
     pub grid_meter: Option<std::net::SocketAddr>,
 }
 
@@ -81,7 +81,9 @@ impl BatteryProcess {
             bail!("the battery simulator finished before it was ready");
         };
         process.devices = devices;
-        process.grid_meter = (sites.len() == scenario.sites.len()).then_some(grid_meter);
+        process.grid_meter = (scenario.settings.has_grid_meter
+            && sites.len() == scenario.sites.len())
+        .then_some(grid_meter);
         process.devices.sort_by_key(|device| device.site_id);
         Ok(process)
     }

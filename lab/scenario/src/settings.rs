@@ -35,6 +35,8 @@ pub struct Settings {
     /// The share of its rating up to which each inverter is tested before time 0. With 0, the sites run
     /// without a profile.
     pub commissioning_percent: f64,
+    /// Whether the gateways read a grid meter, for audits and takeovers. A run on several hosts has none.
+    pub has_grid_meter: bool,
     /// Added to the grid meter's readings. A large one causes audits and leaves the power unchanged.
     pub grid_meter_offset_mw: f64,
 }
@@ -56,6 +58,7 @@ impl Default for Settings {
             finish: Finish::default(),
             epoch_period_ms: DEFAULT_EPOCH_PERIOD_MS,
             commissioning_percent: 100.0,
+            has_grid_meter: true,
             grid_meter_offset_mw: 0.0,
         }
     }

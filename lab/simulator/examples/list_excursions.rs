@@ -2,7 +2,8 @@
 //!
 //! Usage: `list_excursions SOURCE SEED [NAME=VALUE]...`.
 //! `SOURCE` is a workload, the campaign `general` or `inverters`, or a scenario directory. `sites`, `peak_mw`,
-//! `duration` and `fault_period` change a workload. `end` stops the run early, `save` names a directory for its scenario,
+//! `duration` and `fault_period` change a workload. `grid_meter` is `true` or `false`, `end` stops the run early,
+//! `save` names a directory for its scenario,
 //! and `log=START-END` prints the initiators' log and the power between two times.
 
 use anyhow::{Context, Result, bail};
@@ -84,6 +85,9 @@ fn main() -> Result<()> {
     let options: Option<HashMap<_, _>> = options.iter().map(|text| text.split_once('=')).collect();
     let (options, seed) = (options.context("an option lacks `=`")?, seed.parse()?);
     let mut scenario = load_scenario(source, seed, &options)?;
+    if let Some(has_grid_meter) = options.get("grid_meter") {
+        scenario.settings.has_grid_meter = has_grid_meter.parse()?;
+    }
     if let Some(end_s) = options.get("end") {
         let end_s = end_s.parse()?;
         scenario.settings.duration_s = end_s;

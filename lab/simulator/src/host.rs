@@ -519,7 +519,7 @@ impl Host {
             gateway
                 .view
                 .synchronize_node(local_now, &process.event_loop.node, wall_time);
-            (gateway.view.get_audit_handle()).set_grid_power(Some(world.grid_power));
+            (gateway.view.get_audit_handle()).set_grid_power(world.grid_power);
         }
     }
 }

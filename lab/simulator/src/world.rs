@@ -55,7 +55,7 @@ pub struct World {
     /// What commissioning measured, by host index. It outlasts every fault of a disk.
     pub profiles: Vec<Option<InverterProfile>>,
     /// What the meter at the grid connection showed at the last whole second.
-    pub grid_power: Power,
+    pub grid_power: Option<Power>,
     /// By sequence, when the scenario's operator has signed each setpoint.
     pub submission_times: BTreeMap<u64, Instant>,
     /// A shard has 2^`shard_bits` consecutive hosts.
@@ -82,7 +82,7 @@ impl World {
             lookahead,
             profiles: Vec::new(),
             cut_links: Vec::new(),
-            grid_power: Power::ZERO,
+            grid_power: None,
             submission_times: BTreeMap::new(),
             shard_bits,
             mailboxes: (0..shard_count).map(|_| Default::default()).collect(),

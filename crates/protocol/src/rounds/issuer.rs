@@ -218,9 +218,8 @@ impl Issuer {
 
     /// A cut-off site then stops when the inverter of a site reverts that has died after the confirmed renewal.
     fn compute_end(&self, request: LeaseRequest) -> Instant {
-        let timeout = (self.get_newest_result()).map_or(REVERT_TIMEOUT, |epoch| {
-            epoch.gathered.revert_window.earliest
-        });
+        let timeout = (self.get_newest_result())
+            .map_or(REVERT_TIMEOUT, |epoch| epoch.gathered.mean_revert_time);
         let confirmed_at = request.renewal_at - request.timing.period;
         let usual_length = timeout.clamp(REVERT_TIMEOUT, MAX_USUAL_LENGTH);
         confirmed_at + usual_length.max(request.timing.get_min_length())

@@ -74,12 +74,11 @@ impl Loss {
             (history.find_lease_ends(window)).unwrap_or(basis.times.end..=basis.times.end);
         let renewal =
             (history.find_lease(window.heard_until).unwrap_or(basis)).get_confirmed_renewal();
-        // The previous total has the timers of the lost sites too.
-        let previous = evidence.previous.map(|previous| &previous.gathered);
-        let revert_window = gathered.timer_classes.widen_window(
-            previous.map_or(Default::default(), |previous| previous.timer_classes),
-            previous.unwrap_or(gathered).revert_window,
-        );
+        // The previous total has the timers of the lost sites too. Without one, the survivors' timers stand for them.
+        let previous_classes = (evidence.previous).map(|previous| previous.gathered.timer_classes);
+        let revert_window = gathered
+            .timer_classes
+            .find_window(previous_classes.unwrap_or_default());
         let mut lease_end = *lease_ends.end();
         if basis.has_quorum && epoch.lacks_initiator_of(basis) {
             // It may be running, and renews its side's leases until it has a result.

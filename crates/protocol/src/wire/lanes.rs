@@ -24,8 +24,8 @@ define_lanes! {
     IDLE_LANE;
     /// The capacity of the other sites, if those leases have them in service.
     KEPT_CAPACITY_LANE;
-    /// The earliest and the latest time after a write at which the site's inverter reverts.
-    REVERT_LANES[2];
+    /// The earliest time after a write at which the site's inverter reverts.
+    REVERT_TIME_LANE;
     /// See [`TimerClasses`].
     TIMER_CLASS_LANES[TIMER_CLASS_LANE_COUNT];
     /// At each of the statement's `held_commands`, the initiator adds the shares of all sites that the leases count,
@@ -124,10 +124,7 @@ impl Input {
             let encode =
                 |duration: Duration| duration.div_duration_f64(DURATION_UNIT).round() as i32;
             lanes[AGE_LANE] = encode(self.age);
-            let bounds = [self.revert_window.earliest, self.revert_window.latest];
-            for (lane, bound) in REVERT_LANES.into_iter().zip(bounds) {
-                lanes[lane] = encode(MAX_REVERT_TIME.min(bound));
-            }
+            lanes[REVERT_TIME_LANE] = encode(MAX_REVERT_TIME.min(self.revert_window.earliest));
             let classes = TimerClasses::new(self.revert_window, self.membership_tag);
             for (lane, term) in TIMER_CLASS_LANES.into_iter().zip(classes.0) {
                 lanes[lane] = term;
@@ -170,8 +167,8 @@ pub(crate) struct Gathered {
     pub kept_capacity: Energy,
     pub mean_age: Duration,
     pub has_withholding_site: bool,
-    /// The means of the sites' bounds.
-    pub revert_window: RevertWindow,
+    /// Of the earliest times at which the sites' inverters revert.
+    pub mean_revert_time: Duration,
     pub timer_classes: TimerClasses,
     pub missing_power: MissingPower,
     pub returned_powers: [Power; HOLD_COUNT],
@@ -195,8 +192,6 @@ impl Gathered {
         };
         let decode_mean =
             |lane: usize| DURATION_UNIT * lanes[lane] as u32 / totals.get_site_count().max(1);
-        let has_sites = totals.get_site_count() > 0;
-        let [earliest, latest] = REVERT_LANES.map(|lane| decode_mean(lane).min(MAX_REVERT_TIME));
         Self {
             result: EpochResult {
                 sequence,
@@ -209,11 +204,7 @@ impl Gathered {
             idle_site_count: lanes[IDLE_LANE] as u32,
             kept_capacity: Energy(unit.decode(lanes[KEPT_CAPACITY_LANE])),
             mean_age: decode_mean(AGE_LANE),
-            revert_window: if has_sites {
-                RevertWindow { earliest, latest }
-            } else {
-                RevertWindow::USUAL
-            },
+            mean_revert_time: decode_mean(REVERT_TIME_LANE),
             timer_classes: TimerClasses(TIMER_CLASS_LANES.map(|lane| lanes[lane])),
             missing_power: MissingPower {
                 commands: statement.held_commands.map(Power::from),

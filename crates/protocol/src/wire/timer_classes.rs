@@ -30,28 +30,26 @@ impl TimerClasses {
             class.map_or(0, |class| value.unbounded_shl(class * BITS_PER_CLASS))
         };
         Self([
-            encode(Some(early_class)),
+            encode(Some(early_class.min(CLASSES_PER_LANE - 1))),
             encode(Some(late_class)),
             encode(late_class.checked_sub(CLASSES_PER_LANE)),
         ])
     }
 
-    /// Widens `window` to the timers of the sites that either these totals or `other` count.
-    pub fn widen_window(self, other: Self, window: RevertWindow) -> RevertWindow {
+    /// Returns the bounds of the timers of the sites that only one of these totals and `other` counts.
+    pub fn find_window(self, other: Self) -> RevertWindow {
         let [early, latest, late] = std::array::from_fn(|index| {
             let difference = self.0[index] ^ other.0[index];
             (difference != 0).then(|| difference.trailing_zeros() / BITS_PER_CLASS)
         });
         let late_class = latest.or(late.map(|class| class + CLASSES_PER_LANE));
         RevertWindow {
-            earliest: early.map_or(window.earliest, |class| {
-                (MIN_REVERT_TIME + CLASS_WIDTH * class).min(window.earliest)
+            earliest: early.map_or(REVERT_TIMEOUT, |class| {
+                MIN_REVERT_TIME + CLASS_WIDTH * class
             }),
-            latest: late_class
-                .map_or(REVERT_TIMEOUT, |class| {
-                    MAX_REVERT_TIME - CLASS_WIDTH * class
-                })
-                .max(window.latest),
+            latest: late_class.map_or(REVERT_TIMEOUT, |class| {
+                MAX_REVERT_TIME - CLASS_WIDTH * class
+            }),
         }
     }
 }
@@ -83,11 +81,12 @@ mod tests {
         for (lost_ms, expected_ms) in [
             (&[[2_000, 2_000]][..], [2_000, 2_000]),
             (&[[2_000, 4_000]], [2_000, 4_000]),
+            (&[[3_000, 3_000]], [2_750, 3_000]),
             (&[[1_900, 2_100], [2_000, 2_000]], [1_750, 2_250]),
             (&[[1_000, 2_000], [3_000, 16_000]], [1_000, 6_000]),
         ] {
             let previous = sum_terms(&[&survivors_ms, lost_ms].concat());
-            let window = sum_terms(&survivors_ms).widen_window(previous, RevertWindow::USUAL);
+            let window = sum_terms(&survivors_ms).find_window(previous);
             assert_eq!(window, build_window(expected_ms));
         }
     }
@@ -96,7 +95,7 @@ mod tests {
     #[should_panic(expected = "ends before the timer")]
     fn difference_of_two_totals_bounds_a_timer_of_16_s() {
         let lost = sum_terms(&[[12_000, 16_000]]);
-        let window = TimerClasses::default().widen_window(lost, RevertWindow::USUAL);
+        let window = TimerClasses::default().find_window(lost);
         assert!(
             window.latest.as_secs() >= 16,
             "the hold ends before the timer"

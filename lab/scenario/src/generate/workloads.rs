@@ -58,6 +58,8 @@ impl Workload {
         let mut settings = Settings {
             duration_s: DURATION_S,
             settlement_interval_s: SETTLEMENT_INTERVAL_S,
+            // The reference conditions have none.
+            has_grid_meter: false,
             ..Settings::default()
         };
         if self == Self::Mobile {

@@ -57,6 +57,8 @@ pub fn generate_fleet(
         ),
         ..GeneratorOptions::default()
     })?;
+    // Half of the fleets have one.
+    scenario.settings.has_grid_meter = site_count.is_multiple_of(2);
     if rng.random_bool(0.3) {
         // Sparse meshes have bridges, leaves and sometimes islands.
         scenario.links.retain(|_| rng.random_bool(0.6));

@@ -47,10 +47,11 @@ impl Simulation<'_> {
     }
 
     /// Must follow `Shard::sample_power` on every shard.
-    pub(super) fn read_grid_power(&self) -> Power {
+    pub(super) fn read_grid_power(&self) -> Option<Power> {
         let last_samples = (self.shards.iter()).filter_map(|shard| shard.power_samples.last());
         let offset = Power((self.scenario.settings.grid_meter_offset_mw * 1e6) as i64);
-        offset + last_samples.map(|sample| sample.total_power).sum::<Power>()
+        let power = offset + last_samples.map(|sample| sample.total_power).sum::<Power>();
+        self.scenario.settings.has_grid_meter.then_some(power)
     }
 
     /// Must follow `Shard::sample_power` on every shard.

@@ -360,7 +360,9 @@ impl<'a> Simulation<'a> {
     }
 
     fn poll_grid_meter(&mut self) {
-        let (now, power) = (self.now, self.read_grid_power());
+        let (now, Some(power)) = (self.now, self.read_grid_power()) else {
+            return;
+        };
         for id in (0..self.scenario.settings.gateway_count).map(NodeId::from_gateway_index) {
             self.update_host(id, |host, _| host.record_grid_reading(now, power));
         }
