@@ -102,8 +102,6 @@ impl Loss {
             ended_at = lease.times.end;
             (hold.earliest_end, hold.latest_end) = (ended_at, ended_at);
         }
-        // The rival design: the survivors take over at once, and count on no held power.
-        (hold.earliest_end, hold.latest_end) = (epoch.started_at, epoch.started_at);
         let (totals, membership_digest) =
             (evidence.previous).map_or((&basis.totals, basis.membership_digest), |previous| {
                 let result = &previous.gathered.result;
