@@ -1,6 +1,7 @@
 //! The power that lost sites keep delivering until their revert timers or their leases expire.
 
-use crate::timing::INSTANT_MARGIN;
+use crate::timing::{INSTANT_MARGIN, MAX_TRANSIENT};
+use nexbridge_types::battery::REVERT_TIMEOUT;
 use nexbridge_types::{Instant, Power};
 
 /// The number of losses that a lease can state.
@@ -51,24 +52,37 @@ impl Hold {
 
     /// Returns the instant until which the survivors count on the same power.
     pub fn find_first_change(&self, command: Power) -> Instant {
-        if self.compute_weight(self.earliest_end, command) < 1.0 {
-            self.earliest_end
-        } else {
-            self.latest_end
-        }
+        let mut changes = self.list_changes().into_iter();
+        (changes.find(|time| self.compute_weight(*time, command) < 1.0)).unwrap_or(self.latest_end)
     }
 
     /// Returns the power on which the survivors count at `time`.
     pub fn compute_presumed_power(&self, time: Instant, command: Power) -> Power {
         let (lowest, highest) = (self.lowest_power, self.highest_power);
+        let [earliest_end, transient_end, latest_end] = self.list_changes();
         let time = time + INSTANT_MARGIN;
-        if time < self.earliest_end {
-            select_power(lowest, highest, command)
-        } else if time < self.latest_end {
-            select_power(lowest.min(Power::ZERO), highest.max(Power::ZERO), command)
-        } else {
-            Power::ZERO
+        if time < earliest_end {
+            return select_power(lowest, highest, command);
         }
+        if time >= latest_end {
+            return Power::ZERO;
+        }
+        let power = select_power(lowest.min(Power::ZERO), highest.max(Power::ZERO), command);
+        if time < transient_end || self.get_magnitude().0 <= command.0.abs() {
+            return power;
+        }
+        // It has probably ended, and the survivors alone must then be between zero and the command.
+        power.clamp(command.min(Power::ZERO), command.max(Power::ZERO))
+    }
+
+    /// Returns the instants at which the presumed power may change. From the second one, P1 bounds the fleet's power.
+    pub fn list_changes(&self) -> [Instant; 3] {
+        let transient_end = self.earliest_end + (MAX_TRANSIENT - REVERT_TIMEOUT);
+        [
+            self.earliest_end,
+            transient_end.min(self.latest_end),
+            self.latest_end,
+        ]
     }
 
     /// Returns the share of the initial presumed power that remains at `time`.
@@ -84,7 +98,8 @@ impl Hold {
     }
 }
 
-/// Returns the bound of an uncertain power with which the fleet is short of `command`, never beyond it.
+/// Returns the bound of an uncertain power with which the fleet is short of `command`, never beyond it. If the spread
+/// exceeds twice the command, no choice ensures that, and the result minimizes the largest magnitude.
 fn select_power(lowest: Power, highest: Power, command: Power) -> Power {
     if command < Power::ZERO {
         return -select_power(-highest, -lowest, -command);
@@ -96,8 +111,7 @@ fn select_power(lowest: Power, highest: Power, command: Power) -> Power {
     } else {
         Power::ZERO
     };
-    // The survivors do not oppose the command for a power that may not exist.
-    (highest - excess).min(lowest.max(Power::ZERO) + command)
+    (highest - excess).min(command + Power(lowest.0.midpoint(highest.0)))
 }
 
 /// The term of a running site in a [`Hold`]. It delivers what the survivors count on, like a dead one.
@@ -110,6 +124,26 @@ pub struct OwnHold {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn hold_beyond_the_command_minimizes_the_magnitude_and_then_keeps_the_survivors_in_range() {
+        let hold = Hold {
+            earliest_end: Instant(2_000_000),
+            latest_end: Instant(3_000_000),
+            ..Hold::default()
+        };
+        for (power_w, expected_w) in [
+            (1_800, [1_800, 1_800, 1_000]),
+            (5_000, [5_000, 3_500, 1_000]),
+            (-1_800, [-1_800, 0, 0]),
+            (-5_000, [-5_000, -1_500, 0]),
+        ] {
+            let hold = hold.with_powers([Power(power_w); 2]);
+            let presumed_w = [1_900_000, 2_100_000, 2_700_000]
+                .map(|time| hold.compute_presumed_power(Instant(time), Power(1_000)).0);
+            assert_eq!(presumed_w, expected_w);
+        }
+    }
 
     #[test]
     fn wrong_guess_of_the_power_or_the_end_is_short_of_the_command_or_within_its_tolerance() {

@@ -58,7 +58,7 @@ impl<'a> Ramp<'a> {
             .destination
             .into_iter()
             .flat_map(|lease| (lease.holds.into_iter()).chain(lease.own_hold.map(|own| own.hold)));
-        let ends = holds.flat_map(|hold| [hold.earliest_end, hold.latest_end]);
+        let ends = holds.flat_map(|hold| hold.list_changes());
         ends.filter(|end| *end >= self.start)
     }
 }

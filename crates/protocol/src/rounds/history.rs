@@ -113,7 +113,7 @@ impl History {
         let writes = self.iterate_heard_leases(window).flat_map(|lease| {
             let hold_ends = (lease.holds.into_iter())
                 .filter(|hold| hold.latest_end > lease.announced_at)
-                .flat_map(|hold| [hold.earliest_end, hold.latest_end]);
+                .flat_map(|hold| hold.list_changes());
             hold_ends.chain([lease.times.start])
         });
         let step = (self.iterate_heard_leases(window).next_back())
