@@ -127,9 +127,9 @@ impl Command {
         })
     }
 
-    /// Returns this site's capacity if the newest lease has it in service, or else zero.
-    pub fn get_leased_capacity(&self, now: Instant) -> Energy {
-        let lease = self.schedule.get_newest_lease(now);
+    /// Returns this site's capacity if the newest lease, which may be `unproven`, has it in service, or else zero.
+    pub fn get_leased_capacity(&self, now: Instant, unproven: Option<&Lease>) -> Energy {
+        let lease = unproven.or(self.schedule.get_newest_lease(now));
         (self.controller.as_ref())
             .filter(|_| lease.is_some_and(|lease| lease.offer.is_in_service()))
             .map_or(Energy::ZERO, Controller::get_capacity)

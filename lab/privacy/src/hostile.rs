@@ -107,6 +107,7 @@ impl HostileNeighbor {
             gateways: self.parameters.gateways,
             membership_digest: 0,
             keeps_basis: true,
+            has_gained_sites: false,
             source: Default::default(),
             totals: FleetTotals {
                 lanes,

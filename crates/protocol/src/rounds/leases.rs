@@ -102,7 +102,7 @@ impl Rounds {
         if is_counted {
             self.epochs.confirm(result_id);
         }
-        let keeps_island_lease = self.keeps_island_lease(context, id, &pending.lease);
+        let keeps_island_lease = self.keeps_island_lease(context, &pending);
         if id.rank.is_gateway_term()
             && (self.heard_lease).is_none_or(|heard| heard.announced_at < announced_at)
         {
@@ -139,15 +139,17 @@ impl Rounds {
         previous_count.is_some_and(|count| result.totals.get_site_count() < count)
     }
 
-    /// Whether a site of a returning island ignores `lease`, which omits it. The island's sites hear different
+    /// Whether a site of a returning island ignores the lease of `pending`, which omits it. The island's sites hear different
     /// announcements first, so its balancing flows cancel only if they end with the island's own lease, or with
     /// the first result that has gained sites.
-    fn keeps_island_lease(&self, context: &Context, id: EpochId, lease: &Lease) -> bool {
-        let has_gained_sites = self.heard_lease.is_some_and(|heard| {
-            heard.id.rank == id.rank
-                && lease.announced_at < heard.announced_at + lease.timing.get_length()
-                && heard.site_count < lease.totals.get_site_count()
-        });
+    fn keeps_island_lease(&self, context: &Context, pending: &PendingLease) -> bool {
+        let (id, lease) = (pending.origin.result_id, &pending.lease);
+        let has_gained_sites = pending.result.has_gained_sites
+            || self.heard_lease.is_some_and(|heard| {
+                heard.id.rank == id.rank
+                    && lease.announced_at < heard.announced_at + lease.timing.get_length()
+                    && heard.site_count < lease.totals.get_site_count()
+            });
         !lease.is_switch()
             && !has_gained_sites
             && context.command.get_newest_lease().is_some_and(|held| {
@@ -211,7 +213,7 @@ impl Rounds {
         if let Some(pending) = self.pending_leases.front()
             && let Some(held) = context.command.get_newest_lease()
             && pending.lease.totals.get_site_count() < held.get_site_count()
-            && !self.keeps_island_lease(context, pending.origin.result_id, &pending.lease)
+            && !self.keeps_island_lease(context, pending)
         {
             (context.command).handle_lease(context.now, pending.origin, pending.lease, None);
         }

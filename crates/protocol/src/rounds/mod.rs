@@ -444,8 +444,9 @@ impl Rounds {
             offer: (self.power_cap).map_or(offer, |cap| offer.cap_powers(&cap, request.unit)),
             follows_basis: followed_id
                 .is_some_and(|id| self.epochs.is_counted(id) && self.epochs.find_mut(id).is_some()),
-            is_idle: followed_id.is_none() || !context.command.is_in_round(),
-            leased_capacity: context.command.get_leased_capacity(now),
+            is_idle: unproven.is_none()
+                && (followed_id.is_none() || !context.command.is_in_round()),
+            leased_capacity: context.command.get_leased_capacity(now, unproven.as_ref()),
             age: now - started_at,
             revert_window: (context.command.controller.as_ref())
                 .map_or(RevertWindow::USUAL, Controller::get_revert_window),

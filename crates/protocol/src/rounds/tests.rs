@@ -89,6 +89,7 @@ impl Site {
                 gateways: GatewaySet(1),
                 membership_digest: 0,
                 keeps_basis: false,
+                has_gained_sites: false,
                 totals: FleetTotals {
                     lanes: [0; LANE_COUNT],
                     unit,

@@ -64,6 +64,8 @@ pub struct EpochResult {
     pub membership_digest: i32,
     /// Whether it counts every site of its epoch's basis.
     pub keeps_basis: bool,
+    /// Whether it counts more sites than that basis.
+    pub has_gained_sites: bool,
     /// That of the summed curve. All other totals are gathered.
     pub source: TotalsSource,
     #[serde(with = "fixed_length_totals")]

@@ -199,6 +199,8 @@ impl Gathered {
                 membership_digest: lanes[MEMBERSHIP_LANE],
                 keeps_basis: basis_site_count == Some(lanes[BASIS_LANE] as u32),
                 source: TotalsSource::Gather,
+                has_gained_sites: basis_site_count
+                    .is_some_and(|count| count < totals.get_site_count()),
                 totals,
             },
             idle_site_count: lanes[IDLE_LANE] as u32,
