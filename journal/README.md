@@ -8,6 +8,8 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [The epoch: an initiator's wave with a two-phase link commit](epoch-design.md)
 - [One rule for switching between results](leases.md)
 - [Taking over when the lost sites stop](takeover.md)
+- [Bounding a hold by facts](hold-bounds.md)
+- [Measuring a hold with the grid meter](metered-holds.md)
 - [A gather that repairs itself, without a commit](gather-repair.md)
 - [Loss bursts: debouncing small losses of membership](loss-bursts.md)
 - [Failure detection, and behavior on overloaded hosts](overload-and-failure-detection.md)

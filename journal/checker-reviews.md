@@ -367,3 +367,15 @@ runs of the [takeover's review](takeover-review.md).
 | The reboot test bounds the last saved interval by the elapsed time | Accepted | Interval 3 must still be saved, and none that has not ended in true time. Exactly 3 depended on when the runner stopped. The clocks' offsets are still checked to 1 s |
 | The owner's journey waits for all three gateways' outage lists | Accepted | Stricter: the same predicate must hold at each gateway instead of any one |
 | The owner's journey waits for the outage table's row | **Slightly looser** | The row is the same, but a list that stops being current just after it has shown the site now passes |
+
+## The allowances of a fault's cost, tightened
+
+The author of the takeover's later changes made these. **Nobody else has reviewed them.** Each has a unit test with a case that fails.
+
+| Allowance | Now |
+|---|---|
+| The settling time | It grows in proportion from the reference links to mobile ones. The test of mobile links had a round trip of 200 ms without their jitter, and now has their longest one |
+| `lost_share` | Only groups of one sign add up. A command counts as changed only if it had not settled at the fault. A faulty battery counts until the deadline of each event. Heavy loss exempts the fleet only at a gateway or half of the sites; fewer sites count with their ratings. The lost power still spans whole snapshots |
+| `no_early_takeover` | After a new command it no longer excuses an offset of the old power, so it fails on the partition that doubled the fleet's power |
+
+`lost_share` is stricter than P1 in one case: a site that dies within an island does not count as lost again.

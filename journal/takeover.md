@@ -62,8 +62,19 @@ Campaign figures are failing seeds of 71000000 to 71000399, of which 0.3.0 fails
 
 ## The rival
 
-I did not run the rival without any wait on this code. An earlier study with a timeout of 1 s measured 0.4 to 0.7 s per fault, at +50% in a partition.
-With 2 s it would over-deliver for longer, after crashes too.
+The rival takes over as soon as a loss is summed, and counts on no held power (the commit "Take over from lost sites without any wait", reverted at once). Both had the same faults: 1,000 sites,
+seeds 11 and 12, 125 s each.
+
+| Figure | Holds | No wait |
+|---|---|---|
+| `churn`: slowest response | 1.98, 2.18 s | 3.28, 2.86 s |
+| `churn`: longest time outside | 0.58, 1.10 s | 2.17, 1.82 s |
+| `churn`: time within tolerance | 97.4, 95.2% | 87.4, 85.7% |
+| `constant`: time outside after a kill or a pause | 0 to 0.47 s | 0 to 1.51 s, mostly about 1.4 s |
+| `constant`: after a partition | 0.03 to 0.07 s | 0.94 to 0.96 s |
+| Runs that break `no_early_takeover` | 0 of 4 | 4 of 4 |
+
+The rival kept the timeout of 2 s, which real timers need. An earlier study gave it 0.4 to 0.7 s per fault with a timeout of 1 s.
 
 ## Results
 

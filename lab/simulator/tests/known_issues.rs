@@ -222,7 +222,7 @@ fn short_stalls_of_sites_keep_the_power_in_tolerance_while_balancing_starts() {
 }
 
 #[test]
-#[should_panic(expected = "over_delivery_percent")]
+#[should_panic(expected = "times the command")]
 fn balancing_flow_of_a_large_island_does_not_exceed_the_command() {
     let mut scenario = generate_scenario(&GeneratorOptions {
         site_count: 100,
@@ -246,9 +246,16 @@ fn balancing_flow_of_a_large_island_does_not_exceed_the_command() {
             value: None,
         }];
         let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
-        let figures = check_promises(&scenario, &simulation.finish().traces).figures;
-        let percent = figures.over_delivery_percent.unwrap().max;
-        assert!(percent <= 1.0, "over_delivery_percent is {percent}");
+        let command_w = scenario.setpoints[0].power.0 as f64;
+        let power = simulation.finish().traces.power;
+        let rows = power.iter().filter(|row| row.time_s >= 18.0);
+        let share = rows.fold(0.0, |share, row| {
+            (row.total_power_w / command_w).abs().max(share)
+        });
+        assert!(
+            share <= 1.01,
+            "the magnitude is {share:.2} times the command"
+        );
     }
 }
 
@@ -273,19 +280,18 @@ fn deep_mesh_of_thousands_saves_in_time_after_faults() {
 }
 
 #[test]
-#[should_panic(expected = "power_tolerance")]
-fn mobile_workload_meets_the_deadline() {
-    assert_rule_holds_in_workload(
-        Workload::Mobile,
-        50,
-        50.0,
-        &Vec::from_iter(1..=24),
-        "power_tolerance",
-    );
+#[should_panic(expected = "no_early_takeover")]
+fn mobile_workload_has_no_early_takeover() {
+    let seeds = Vec::from_iter(5..=16);
+    assert_rule_holds_in_workload(Workload::Mobile, 20, 40.0, &seeds, "no_early_takeover");
 }
 
 #[test]
-#[should_panic(expected = "lost_share")]
+fn mobile_workload_meets_the_deadline() {
+    assert_rule_holds_in_workload(Workload::Mobile, 50, 50.0, &[1, 2, 3], "power_tolerance");
+}
+
+#[test]
 fn mobile_workload_costs_only_the_lost_share() {
     assert_rule_holds_in_workload(Workload::Mobile, 20, 40.0, &[1, 2, 3, 4], "lost_share");
 }

@@ -4,7 +4,7 @@
 //! sites stop. It then replaces it by a switch at exactly that instant, and the previous one is renewed meanwhile.
 
 use super::election::MAX_EPOCHS_PER_PERIOD;
-use super::finished_epoch::FinishedEpoch;
+use super::finished_epoch::{FinishedEpoch, get_capacity};
 use super::grid_readings::GridReadings;
 use super::history::History;
 use super::latency::LatencyEstimator;
@@ -310,7 +310,9 @@ impl Issuer {
         let running = self.history.find_running_lease(urgent_start);
         let is_wrong = is_new
             && (epoch.gathered.has_withholding_site
-                || running.is_none_or(|lease| supersedes_lease(epoch, lease)));
+                || running.is_none_or(|lease| {
+                    supersedes_lease(epoch, lease) || relieves_saturation(epoch, lease, command)
+                }));
         let loss_time = self.losses.find_switch_time(now, command, urgent_start);
         let switch_time = loss_time
             .into_iter()
@@ -348,4 +350,13 @@ fn is_merge(epoch: &FinishedEpoch, lease: &HeldLease) -> bool {
 /// Whether the sites' sum under `lease` is wrong already, because `epoch` is a merge or the first to hold the command.
 fn supersedes_lease(epoch: &FinishedEpoch, lease: &HeldLease) -> bool {
     is_merge(epoch, lease) || epoch.has_quorum && !lease.has_quorum
+}
+
+/// Whether `epoch` has more sites in service than `lease`, whose sites are short of `command` at their limits.
+fn relieves_saturation(epoch: &FinishedEpoch, lease: &HeldLease, command: Power) -> bool {
+    let totals = &epoch.gathered.result.totals;
+    let gain = totals.clamp_power(command) - lease.totals.clamp_power(command);
+    epoch.has_quorum
+        && get_capacity(totals) > get_capacity(&lease.totals)
+        && totals.is_significant_error(gain, command)
 }
