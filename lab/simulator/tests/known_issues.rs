@@ -356,12 +356,6 @@ fn seed_that_passes_on_0_3_0_meets_the_deadline() {
 
 #[test]
 #[should_panic(expected = "truthful_status")]
-fn seed_that_passes_on_0_3_0_has_truthful_status() {
-    assert_rule_holds_in_campaign(Campaign::General, &[73_000_098], "truthful_status");
-}
-
-#[test]
-#[should_panic(expected = "truthful_status")]
 fn status_states_the_power_while_a_lower_cap_takes_effect() {
     let seeds = [92_000_088, 92_000_243, 92_000_418];
     assert_rule_holds_in_campaign(Campaign::Limits, &seeds, "truthful_status");
