@@ -119,7 +119,6 @@ fn silent_derate_of_a_balancing_site_stays_within_the_command() {
 }
 
 #[test]
-#[should_panic(expected = "power_tolerance")]
 fn restarted_sites_on_slow_links_return_to_a_saturated_fleet_in_time() {
     let mut scenario = build_ring(&[50.0; 8], &[(0.0, 15_000)], 40.0);
     link_all_sites(&mut scenario);
