@@ -101,13 +101,11 @@ fn survivors_on_mobile_links_replace_lost_sites_soon_after_their_inverters_rever
     }
 }
 
-#[test]
-fn reversal_does_not_wait_for_a_host_that_stalls_repeatedly() {
-    const STALL_S: f64 = 0.9;
-    const STALL_PERIOD_S: f64 = 2.3;
-    let stall_times_s = (0..10).map(|index| FAULT_TIME_S + STALL_PERIOD_S * f64::from(index));
+fn assert_reversal_does_not_wait(stall_s: f64, stall_period_s: f64, stall_count: u32) {
+    let stall_times_s =
+        (0..stall_count).map(|index| FAULT_TIME_S + stall_period_s * f64::from(index));
     let faults = Vec::from_iter(
-        stall_times_s.map(|time_s| build_fault(FaultAction::Pause, 0..4, time_s, STALL_S)),
+        stall_times_s.map(|time_s| build_fault(FaultAction::Pause, 0..4, time_s, stall_s)),
     );
     let reversal_s = faults.last().unwrap().time_s + 0.1;
     let settings = Settings {
@@ -124,4 +122,16 @@ fn reversal_does_not_wait_for_a_host_that_stalls_repeatedly() {
         measure_time_outside_s(&scenario, reversal_s + 0.3, 0.01),
         0.0
     );
+}
+
+/// The sites are omitted most of the time.
+#[test]
+fn reversal_does_not_wait_for_a_host_that_mostly_stalls() {
+    assert_reversal_does_not_wait(1.3, 1.7, 12);
+}
+
+/// The sites are counted between their stalls, so only the reserve helps.
+#[test]
+fn reversal_does_not_wait_for_a_host_that_stalls_repeatedly() {
+    assert_reversal_does_not_wait(0.9, 2.3, 10);
 }
