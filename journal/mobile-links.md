@@ -52,3 +52,32 @@ traffic from 12.4 to 7.6 kB/s, against 6.8 before, and the epoch from 1.43 to 1.
 | Seeds that the previous epoch has exchanged, so that no node waits for an offer | It saves 0.25 s of a calm epoch. An epoch that meets a fault waits for the timeout anyway |
 | A lease of 2 s | A successor's renewal needs a period, a margin of 0.9 s and a flood: 2.3 s |
 | Masks shared with the initiator, so that any subset has a sum and nobody waits for a straggler | The initiator needs the list of counted sites, and a gateway that is also a neighbor would learn an offer |
+
+## Fresh seeds: the p99 is missed
+
+One run per cell, except for the last row. 4,000 sites were not simulated: a run takes about 20 minutes of one core.
+
+| Workload and build | Response, p50 / p90 / p99 (s) | Outside, p99 (s) | Within tolerance |
+|---|---|---|---|
+| `mobile`, 500 sites, seed 9101, `f502def6` (the parent) | 1.06 / 6.9 / 12.7 | 11.5 | 62% |
+| The same, `d250c03f` | 0.73 / 4.5 / 8.1 | 7.8 | 70% |
+| The same, `6b51fc23`, which has [the changes for overload](slow-hosts.md) and other work | 0.55 / 5.5 / 12.1 | 12.0 | 70% |
+| `mobile`, 1,000 sites, seeds 9101 and 9102, `6b51fc23` | 0.52 / 3.7 / **13.6** | 12.6 | 77% |
+
+`churn` and `harsh` with 500 sites have the same p99 response at `f502def6` and `d250c03f`: 1.98 and 3.48 s. The p99 outside of `harsh` rose from 2.57 to 2.72 s.
+Of 300 campaign seeds from 92000000, the same two fail at both, and 54 and 55 break the bound on a fault's cost.
+
+**What stands in the way is the restart wave.** In both runs of the last row, the missed deadline spans one, in which 3% of the sites die about every 1.2 s for 11 s.
+The five setpoints of a wave decide the p99.
+
+- An epoch has no total if a site dies between its offer and its sum. On mobile links a batch thus voids the epochs of about 1.2 s of starts (estimated), so few finish.
+- Even if all finished, the survivors could act only 1.6 to 2.2 s after a batch. Each reversal would meet one that is not summed, at twice its share. So 2.5 s outside
+  seems out of reach for this workload with any sum that crosses the mesh twice. That is reasoned.
+
+## Open
+
+- The third row is worse than the second, and I did not separate a redraw from a cause. I suspect that voided epochs count as time in queues, which doubles the period
+  in a wave. Try counting an unfinished epoch only while a neighbor stalls.
+- Under flapping links, about 1.4% of the sites withdraw from every epoch. A mask that such a site shares with the initiator would keep it counted.
+- Mobile links cost 7.6 to 9.0 kB/s per site with 300 sites and flapping links, against 6.8 before and a cap of 5.
+- On reference links, an overdue epoch could waive the least link timeout of the next one, which might save 0.35 s after a crash. It is not measured.

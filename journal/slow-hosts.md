@@ -72,3 +72,5 @@ When stalls become common, the initiator also discards the totals with withdrawa
 - The first 10 s of a series of stalls still cost the slow sites' share, which is the p99 above. A site sees only the stalls during which one of its timers was due.
 - A site in reserve carries less than its fair share, and pays for that in the settlement. Status does not count such sites.
 - One stalling entry site turns off the quick epoch after a mass fault, which then takes about 0.3 s longer.
+- With 1,200 real sites on 4 saturated cores, `6b51fc23` had a p99 response of 2.8 s and 1.1 s outside, and `df7d0591` 5.4 and 4.7 s (one run each). Both break `calm_tolerance`.
+- At the start of common stalls, a total can still omit running sites. With 50 real sites of which 12 stalled, `5bcb80e1` reached 128% of the command.
