@@ -294,6 +294,9 @@ impl BulkLink {
         if now >= self.probe_at {
             self.probe_at = now + self.profile.probe_period;
             self.link.liveness.request_reply();
+            // Each probe restarts the link's timer, which then never expires if the round trip exceeds half the period.
+            let timeout = self.link.liveness.get_reply_timeout() + self.profile.probe_period;
+            self.stream.repeat_overdue_segments(now, timeout);
         }
         if self.link.handle_timeout(now, &self.identity, rng) {
             self.update_link_state(now);

@@ -41,6 +41,8 @@ struct Pair {
     captured: Vec<Vec<u8>>,
     datagram_count: usize,
     loss_rate: f64,
+    /// Added to each direction.
+    extra_delay: Duration,
 }
 
 impl Pair {
@@ -54,6 +56,7 @@ impl Pair {
             captured: Vec::new(),
             datagram_count: 0,
             loss_rate: 0.02,
+            extra_delay: Duration::ZERO,
         };
         pair.run_for(1_000);
         for index in [0, 1] {
@@ -82,7 +85,7 @@ impl Pair {
                     self.datagram_count += 1;
                     let delay = Duration::from_micros(self.rng.random_range(20_000..25_000));
                     if !self.rng.random_bool(self.loss_rate) {
-                        let key = (self.now + delay, self.datagram_count);
+                        let key = (self.now + delay + self.extra_delay, self.datagram_count);
                         self.in_flight.insert(key, (1 - index, datagram));
                     }
                 }
@@ -145,6 +148,22 @@ fn session_outlasts_an_outage_but_not_a_restart() {
     pair.run_for(1_000);
     assert_eq!(pair.take_events(0), ["down", "up, new session"]);
     assert_eq!(pair.take_events(1), ["up, new session", "1 x 3"]);
+}
+
+#[test]
+fn last_segment_is_repeated_at_any_round_trip() {
+    for extra_delay_ms in (0..300).step_by(20) {
+        let mut pair = Pair::connect();
+        (pair.extra_delay, pair.loss_rate) = (Duration::from_millis(extra_delay_ms), 0.0);
+        pair.run_for(20_000);
+        pair.take_events(1);
+        pair.send_reliable_message(&[1]);
+        pair.loss_rate = 1.0;
+        pair.run_for(1);
+        pair.loss_rate = 0.0;
+        pair.run_for(2_500);
+        assert_eq!(pair.take_events(1), ["1 x 1"], "{extra_delay_ms} ms");
+    }
 }
 
 #[test]
