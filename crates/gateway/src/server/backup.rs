@@ -3,6 +3,7 @@
 //! The gateway locks its databases, so they are copied as files. The others are immutable, replaced atomically, or
 //! only appended to.
 
+use super::settlement::{Archive, USE_MARKER_NAME};
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_fleet::files::get_parent_directory;
 use std::fs::{self, DirBuilder, File};
@@ -36,6 +37,11 @@ pub fn back_up_gateway(
         "{} exists; name a new directory for the backup",
         backup_directory.display()
     );
+    ensure!(
+        !includes_archive || !Archive::new(&settlement_directory).is_unmounted(),
+        "{}/archive has lost its files; mount their disk, or pass --without-archive",
+        settlement_directory.display()
+    );
     let name = backup_directory.file_name().with_context(|| {
         format!(
             "{} is no name for a new directory",
@@ -52,7 +58,9 @@ pub fn back_up_gateway(
     );
     let mut copier = Copier {
         source: data_directory.to_owned(),
-        destination: parent_directory.join(name).with_added_extension("part"),
+        // A killed backup leaves its directory behind.
+        destination: (parent_directory.join(name))
+            .with_added_extension(format!("{:08x}.part", rand::random::<u32>())),
         length: 0,
     };
     copier.create_directory(Path::new(""))?;
@@ -130,6 +138,7 @@ impl Copier {
                 self.copy_directory(&path)?;
             }
         }
+        self.copy_file(&settlement_path.join(USE_MARKER_NAME))?;
         File::open(self.destination.join(settlement_path))?.sync_all()?;
         // The manifest's updates come last, so that they include every revision that the log names.
         self.copy_directory(Path::new(""))
@@ -284,6 +293,19 @@ mod tests {
         std::os::unix::fs::symlink("absent", data_path.join("settlement/archive")).unwrap();
         assert!(get_error("backup").contains("archive"));
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+        // Its empty mount point.
+        fs::remove_file(data_path.join("settlement/archive")).unwrap();
+        fs::create_dir(data_path.join("settlement/archive")).unwrap();
+        fs::write(data_path.join("settlement").join(USE_MARKER_NAME), "").unwrap();
+        assert!(get_error("backup").contains("has lost its files"));
+        fs::create_dir(directory.path().join("backup.part")).unwrap();
         back_up_gateway(&data_path, &directory.path().join("backup"), false).unwrap();
+        assert!(
+            directory
+                .path()
+                .join("backup/settlement")
+                .join(USE_MARKER_NAME)
+                .exists()
+        );
     }
 }

@@ -7,12 +7,13 @@ mod files;
 mod migration;
 mod salvage;
 
+pub(in crate::server) use archive::{Archive, USE_MARKER_NAME};
 pub(super) use salvage::{empty_store, salvage_log};
 
 use super::checksum::{append_checksum, build_corruption_error, verify_command};
 use super::rows::{ROW_SCHEMA, Row, read_value, verify_row, write_rows};
 use super::state_witness::{StateWitness, derive_witness_key};
-use archive::Archive;
+
 use bundles::Bundles;
 use files::Files;
 use nexbridge_log::{DamagedCommand, DurableState, Snapshot, Storage};

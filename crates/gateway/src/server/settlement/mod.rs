@@ -16,5 +16,6 @@ mod status;
 mod step_latency;
 mod worker;
 
+pub(super) use disk::{Archive, USE_MARKER_NAME};
 pub(super) use service::{PoolHandle, start_pool};
 pub(super) use status::find_inlet_alarm;

@@ -66,7 +66,7 @@ async fn wait_for_result<T: Send + 'static>(
     };
     (tokio::time::timeout(ANSWER_TIMEOUT, poll).await).map_err(|_| {
         let message = format!(
-            "a majority of the gateways did not answer within {ANSWER_TIMEOUT:?} ({})",
+            "a majority of the gateways did not answer within {ANSWER_TIMEOUT:?}, or a receipt is in a period that was moved out of settlement/archive ({})",
             state.pool.get_status().description
         );
         Refusal::new(RefusalCode::Timeout, message)

@@ -11,10 +11,10 @@ use std::path::{Path, PathBuf};
 
 pub(super) const ARCHIVE_DIRECTORY: &str = "archive";
 /// Beside the archive. It exists once that has had a file.
-const USE_MARKER_NAME: &str = "archive-in-use";
+pub(in crate::server) const USE_MARKER_NAME: &str = "archive-in-use";
 
 #[derive(Clone)]
-pub(in crate::server::settlement) struct Archive {
+pub(in crate::server) struct Archive {
     store_directory: PathBuf,
     directory: PathBuf,
 }
@@ -41,7 +41,7 @@ impl Archive {
 
     /// Whether the archive has had files, and is now a dangling link or an empty mount point. Fetching those files
     /// would fill the disk below it, and mounting theirs again would hide any new one.
-    fn is_unmounted(&self) -> bool {
+    pub fn is_unmounted(&self) -> bool {
         let get_device = |path: &Path| Some(path.metadata().ok()?.dev());
         let is_period =
             |entry: fs::DirEntry| entry.file_name().as_encoded_bytes().starts_with(b"period-");

@@ -3,7 +3,7 @@
 
 use super::super::checksum::verify_command;
 use super::super::rows::read_value;
-use super::archive::ARCHIVE_DIRECTORY;
+use super::archive::{ARCHIVE_DIRECTORY, USE_MARKER_NAME};
 use super::files::{SEGMENT_DIRECTORY, remove_file_if_present, remove_files};
 use super::{
     DATABASE_NAME, DiskStore, ENTRY_TABLES, SNAPSHOT_COPY_ID, SNAPSHOT_KEY, STATE_COPY_ID,
@@ -39,7 +39,7 @@ pub(in crate::server::settlement) fn empty_store(
 ) -> io::Result<()> {
     fs::rename(directory, corrupt_directory)?;
     fs::create_dir(directory)?;
-    for name in [ARCHIVE_DIRECTORY, SEGMENT_DIRECTORY] {
+    for name in [ARCHIVE_DIRECTORY, USE_MARKER_NAME, SEGMENT_DIRECTORY] {
         if corrupt_directory.join(name).symlink_metadata().is_ok() {
             fs::rename(corrupt_directory.join(name), directory.join(name))?;
         }

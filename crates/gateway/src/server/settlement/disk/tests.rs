@@ -313,6 +313,7 @@ fn emptied_store_keeps_its_segments_and_no_state() {
     empty_store(&path, &directory.path().join("corrupt")).unwrap();
     let store = DiskStore::open(&path).unwrap();
     assert_eq!(store.read_state().unwrap(), DurableState::default());
+    assert!(path.join(USE_MARKER_NAME).exists());
     assert_eq!(store.find_file(names.pop().unwrap()), Presence::Missing);
     assert!(
         names
