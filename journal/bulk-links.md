@@ -50,3 +50,12 @@ The remainder is the traffic with the entry sites, which is still on the mesh's 
 The bulk datagrams first drew their losses from the mesh's random stream, which changed every later loss and failed five
 marginal tests of dispatch. They now have a stream of their own. Two pinned seeds still changed, and both had passed by chance:
 release 0.3.0 fails 5 of 9 and 6 of 15 neighboring seeds, and this code 3 of 9 and 7 of 15. Both are expected failures now.
+
+## Probes that starved the retransmission timer
+
+Two of 1,500 fresh settlement seeds failed. In one, a gateway forwarded no receipt for 100 s after a partition of 0.2 s, although its links were up and it
+applied the log. I suspected the new wait for bundles, but no message was waiting: the credits of one direction never returned.
+
+The stream relied on the link's timer, which each probe sets anew. Once the probe's round trip and the timeout together exceed the period of 250 ms, it
+may never expire. Three later segments reveal a loss too, but none follows the last one, or a window that is lost whole. Each probe now also repeats the segments that are overdue by a
+further period. Both seeds pass with that, and the test loses a last segment at round trips of up to 600 ms.

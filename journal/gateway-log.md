@@ -29,7 +29,7 @@ because the one missing may be exactly that leader. Votes are never stored, sinc
 |---|---|
 | Recover only from an empty disk | A backup passes as intact |
 | Rejoin as a new member through a change of the configuration | Needs a leader, so it deadlocks when all restart at once |
-| Snapshots | The receipts must be kept anyway, so a new gateway has to copy them all. Without compaction there is one transfer path instead of two. The cost is a replay of the whole history |
+| Snapshots | The receipts must be kept anyway, so a new gateway has to copy them all. Without compaction there is one transfer path instead of two. The cost is a replay of the whole history, which [later decided for them](receipt-segments.md) |
 
 A generation is the upper half of the term, so the newest-log rule covers it without a special case.
 With all disks empty, the gateways cannot tell a loss from a first start. The sites can: each shows its

@@ -32,10 +32,6 @@ not finish in 2 minutes. The pipeline only chooses what is sent when, so the saf
 The serial work was expected to fall to 30 µs per receipt. It is 85 µs, and the profile is flat: copies, allocations and
 cache misses in hash maps and B-trees. For 100,000 sites that is 8.5 s on one thread, within a filing window of 6.3 s.
 
-## Not built
+## Since then
 
-| Option | Expected gain, from the profile |
-|---|---|
-| Batch verification | About 10% of the thread pool's CPU. It needs one acceptance rule for single and batch verification first. |
-| One signature on a Merkle root of decisions | About 25% of the pool thread, and 20% of the thread pool |
-| Segments of receipts outside the log, with claims in it | Most of the leader's 1.2 kB per site and follower |
+[Segments](receipt-segments.md) have replaced the journal and the row cache, and [batches](batch-certificates.md) the single signatures.
