@@ -76,8 +76,9 @@ The five setpoints of a wave decide the p99.
 
 ## Open
 
-- The third row is worse than the second, and I did not separate a redraw from a cause. I suspect that voided epochs count as time in queues, which doubles the period
-  in a wave. Try counting an unfinished epoch only while a neighbor stalls.
+- The third row is worse than the second, and I did not separate a redraw from a cause. I suspected that voided epochs count as time in queues, which doubles the period
+  in a wave. Counting an unfinished epoch only while a neighbor stalls gave identical figures at `fc4e92f7` (p99 of 12.0 s). So either the period does not stretch,
+  or losses on mobile links pass for stalls, which would also extend the timeouts. The initiator's debug log shows both.
 - Under flapping links, about 1.4% of the sites withdraw from every epoch. A mask that such a site shares with the initiator would keep it counted.
 - Mobile links cost 7.6 to 9.0 kB/s per site with 300 sites and flapping links, against 6.8 before and a cap of 5.
 - On reference links, an overdue epoch could waive the least link timeout of the next one, which might save 0.35 s after a crash. It is not measured.
