@@ -53,7 +53,7 @@ the higher rank at the merge. So announcements state the lock, and every node ap
 | Measure | Before | After |
 |---|---|---|
 | Known issues of commands, before the review's | 12 | 3 |
-| Failing fresh seeds of the command campaign | 3 of 1,000 | 1 of 3,000 (93,000,000 on), and after its fix none of the first 500 from 96,000,000 |
+| Failing fresh seeds of the command campaign | 3 of 1,000 | 1 of 3,000 (93,000,000 on), and after its fix 0 of 3,000 (96,000,000 on, with 27,245 faults and 68,931 commands) |
 | Two rules under wrong gateway clocks | Exempt | Checked |
 | Lines without tests | 5,079 in 0.3.0, and 6,021 with causal stops | About 6,800, with the hooks of the limits |
 
@@ -79,5 +79,6 @@ the provisional era, the vote with its alarms, two new commands, and the lock.
 - The settlement log does not record the anchor. The command log has `set_time`, and the events have each step.
 - The initiator could start the announcement that begins an era at once, instead of a period later.
 - A gateway with an empty disk counts toward the majority that vouches for the highest stored rank.
+- After a step back, only the command's output says that no interval ends. No alarm does.
 - `status --events` sorts by fleet time, so after a step back the new events precede the old ones.
 - No host with a synchronized clock was available, so only the protocol's tests have covered that flag.
