@@ -76,7 +76,36 @@ seeds 11 and 12, 125 s each.
 
 The rival kept the timeout of 2 s, which real timers need. An earlier study gave it 0.4 to 0.7 s per fault with a timeout of 1 s.
 
-## Results
+## Results after the [bounds by facts](hold-bounds.md)
+
+Simulated with 4,000 sites, exact timers and no grid meter, on the fresh seeds from 9101. A run takes 11 to 14 CPU-minutes, and the five seeds that
+were planned did not finish. The build preceded the switch for a saturated fleet and the shedding of epochs.
+
+| Workload | Runs | Result | Required |
+|---|---|---|---|
+| `churn` | 2, with 200 setpoints | Response p50 0.15, p99 0.28, at most 0.47 s. Outside p99 0.28 s | 2 s, and 1 s outside |
+| `harsh` | 3, with 300 setpoints | Response p50 0.16, p99 2.59, at most 3.49 s. Outside p99 **2.19 s** | 1.6 s outside: **missed** |
+| `constant`, seed 1, 110 s, an earlier build | 1, with 4 faults | Never outside | Median 0, at most 1 s |
+| `crashes`, seed 1, that build | 1 | 99.67% within tolerance | 99% |
+| `battery-loss`, only 1,000 sites, 100 s | 1, with 4 faults | At most 2.25 s outside, and 1.26 s with a grid meter | 2.3 s; the aim with a meter is 1 s |
+
+No run broke a rule. The `churn` runs had only 7 mass faults of sites, and none was within 0.2 s of a setpoint. One that is costs 2 s, as below, so their p99 is lucky.
+
+**What stands in the way of `harsh`.** Six of its 300 setpoints are outside for over 1.6 s. Five have a mass fault within 0.06 s, and one a batch of a wave 0.4 s
+before. The lost sites then hold an unknown part of the step for 2 s. A run has about 20 such faults, so over 1% of the setpoints meet one.
+Messages cannot give that part; a [grid meter](metered-holds.md) can, for one loss at a time. The table was not run with one. Every other setpoint is outside for at most 1.57 s.
+
+**Campaigns**, on the fresh seeds from 74000000:
+
+| Campaign | 0.3.0 | Now |
+|---|---|---|
+| General, 600 seeds | 8 | 9. Four miss the balance deadline in both; the others leave the commanded range, on different seeds |
+| Field inverters, 300 seeds, before the grid meter | 33 | **44**. `no_swing` has 26 against 14. In the twelve that I read, slow inverters or bursts of loss mostly pushed a takeover beyond 3 s |
+
+125 of the 600 break a rule on a fault's cost, under the tightened checker. In 30 of them that is only in the first 3.5 s, where an absent site dies at the instant of
+the first setpoint. `lost_share` fails in 38 with an expected power of zero; the two of those that I traced were a site's loss within an island, which the checker does not count.
+
+## Results of the first version
 
 **The drop at 40,000 sites.** Stalled sites were taken for lost, and the next reversal raised their reservation above the command. In the simulator,
 7% of 1,000 sites that pause for 0.9 s near a reversal take 0.3.0 to 0 W for 1.5 s. They now cost up to 0.42 s outside the tolerance, with
@@ -105,7 +134,11 @@ A hold that leaks gives 1.6. That run had only 60 sites. The default audit of li
 
 ## Open
 
-- A loss is dated by the gateway's silent neighbors, or by the lost initiator's missing announcement. An unrelated earlier fault dates it too early.
-  Dropping the second rule removed an excess of 19% after a gateway's crash, but doubled a setpoint that follows a split.
+- A fault within 0.15 s of a setpoint costs 2 s without a grid meter. Staggered probes would narrow the doubt before the setpoint from 125 to about 30 ms.
+- Only the initiator's neighbors date a loss. The other gateways' evidence could travel in a lane, which would date nearly every batch of a wave.
 - A crash of a site that is no gateway's neighbor is not dated, so the fleet lacks its share for up to a period.
-- Sites that die just after a setpoint without having heard it leave the fleet short until their hold ends.
+- Dead sites do not finish a balancing ramp and cut-off ones do, so the hold is wrong for one of them, by 1 to 3% in a large fleet.
+- The sites of a partition's wrong side that reach no gateway miss a new command, which leaves about 7% short until the hold ends.
+- The test of a balancing island's return on mobile links had an error of 2.1% in one of ten seeds, in one draw of the losses. It is not traced.
+- The `member` audit has not been run on a hold's range, nor at 1,000 sites, which takes 160 CPU-minutes.
+- `cargo run --release -p nexbridge-simulator --example list_excursions` lists where a run's time outside goes.
