@@ -89,7 +89,7 @@ were planned did not finish. The build preceded the switch for a saturated fleet
 | `crashes`, seed 1, that build | 1 | 99.67% within tolerance | 99% |
 | `battery-loss`, only 1,000 sites, 100 s | 1, with 4 faults | At most 2.25 s outside, and 1.26 s with a grid meter | 2.3 s; the aim with a meter is 1 s |
 
-No run broke a rule. The `churn` runs had only 7 mass faults of sites, and none was within 0.2 s of a setpoint. One that is costs 2 s, as below, so their p99 is lucky.
+No run broke a rule. The `churn` runs had only 7 mass faults of sites, and none was within 0.15 s of a setpoint. One that is costs 2 s, as below, so their p99 is lucky.
 
 **What stands in the way of `harsh`.** Six of its 300 setpoints are outside for over 1.6 s. Five have a mass fault within 0.06 s, and one a batch of a wave 0.4 s
 before. The lost sites then hold an unknown part of the step for 2 s. A run has about 20 such faults, so over 1% of the setpoints meet one.
