@@ -370,7 +370,7 @@ runs of the [takeover's review](takeover-review.md).
 
 ## The allowances of a fault's cost, tightened
 
-The author of the takeover's later changes made these. **Nobody else has reviewed them.** Each has a unit test with a case that fails.
+The author of the takeover's later changes made these, and the [next section](#from-df7d0591-to-54fccc52) reviews them. Each has a unit test with a case that fails.
 
 | Allowance | Now |
 |---|---|
@@ -379,3 +379,48 @@ The author of the takeover's later changes made these. **Nobody else has reviewe
 | `no_early_takeover` | After a new command it no longer excuses an offset of the old power, so it fails on the partition that doubled the fleet's power |
 
 `lost_share` is stricter than P1 in one case: a site that dies within an island does not count as lost again.
+
+## From `df7d0591` to `54fccc52`
+
+This review is by a model that wrote none of the changes; no person has reviewed them. It compared the tests of both commits by name and by body,
+and used no mutants. About 100 tests were renamed or deleted, most of them with the wall clock's ordering and the gateway's former store. Those were
+matched to their successors by name, and only the clock's and the submission's successors were read. Helpers of tests in the ledger, the log and settlement were only skimmed.
+
+### Checkers
+
+| Change | Verdict | Reason |
+|---|---|---|
+| The three tightened allowances of P1 | Accepted | Each has a failing case. `no_early_takeover` no longer lets one group's negative term offset another's, which is slightly wider. It still [passes 283% of the command](takeover-review.md#second-review) in one partition |
+| Under a cap, P2 uses offset levels plus 20 s | **Wider than P2**, and stated in the promises | P2 grants offset levels only above 60% of the rating. Any cap earns both allowances, even one that never binds, and each change of the cap restarts the deadline. Runs without a cap are judged as before |
+| Under a cap, islands are exempt from P2 | **Wider than P2**, and than the manual | The exemption starts at the first row of `limits.csv` and never ends, even for an island that has heard the cap cleared |
+| `no_swing` and the four rules on a fault's cost skip 10 s after a lower cap | **Wider than P1**, and than the manual | The manual says "a second or two". For 10 s any power passes, also with a cap that does not bind |
+| Each row of `limits.csv` starts a new deadline of `power_tolerance` | **Wider than P1** | A raised or cleared cap counts too. `calm_tolerance` still judges those |
+| Under a cap, the ramp time assumes that no inverter opposes the command | Accepted | It is wider than needed for a generous cap |
+| `circulation_cap` exempts reversals | Accepted: a new rule, with a documented limit | Near a fault the exemption lasts over 10 s, so reversals every 10 s or less with frequent faults are hardly judged. The report gives the excess in Wh |
+| `exact_sum` allows a ratio's knots a tenth of the tolerance | Accepted | The gathered total of the same epoch and all other lanes stay exact |
+| `setpoint_order` compares ranks, and `setpoint_expiry` the true submission time | Accepted | The expiry is skipped for setpoints that the scenario's operator did not sign. The command campaign has its own rule for those |
+| `setpoint_followed` excuses a station under manual control | Accepted | `manual_control` judges that time. The quick seeds lost their exemption for wrong clocks, which is stricter |
+| Scenarios have a grid meter by default, and the takeover now uses it | **Easier than the reference conditions** | The workloads, `takeover_excess.rs` and half of the random fleets have none. Other tests of a takeover now run with it |
+
+### Tests
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `mobile_workload_meets_the_deadline` passes, on 3 seeds instead of 24, and so does `mobile_workload_costs_only_the_lost_share` | **Not as strict: neither bug is fixed** | They run 50 and 40 s. Over the full 203 s, `scenario workload mobile --sites 50 --seeds 1-24` at `d4c2fe71` breaks `power_tolerance` in 5 runs, from 65 s on, and `lost_share` in 5. Seeds 10 and 14 break the latter by 16 s. Both need an expected failure again |
+| `short_stalls` became an expected failure, and runs `gather` instead of `diffuse` | **A regression of `diffuse`**, which has no such test now | The same faults leave `diffuse` 0.2% short at `df7d0591` and 1.6% at `5bcb80e1`. `gather` went from 17 to 2.4% |
+| `long_mesh_goes_to_zero_without_a_swing` became an expected failure | Accepted as **a regression** | It is listed. Its assertion on the recovery time no longer runs |
+| `one_wrong_clock_of_two_that_start_early` | **Not as strict** | It now corrects the gateway's clock before the partition ends, and lost the clock at 1970. It newly asserts that nobody has a time before |
+| `wall_clocks_that_a_blackout_has_reset_do_not_vote`, and the deleted tests in which sites outvote gateways | **Not as strict, by design** | The gateway's clock is now the correct one. Where gateways and sites disagree, the fleet found the time by itself, and now saves nothing until a clock or the operator settles it. That delays P3's 30 s, which the promises now say |
+| The submission's and the client's tests | Accepted | Replay, order, release and quorum keep their cases. The others tested sequences ahead of the fleet time, which no longer exist. A replay after a restart is still refused, with another code |
+| `lie_lifetime` and its test are deleted | Accepted | No relay states a lifetime any more |
+| The station's tests of time tags | Accepted, by their names | Acknowledgements now bound a setpoint's date. Two known issues keep their expected failures |
+| The two veto tests are deleted | Accepted | There is no veto. The test of a late site has six phases instead of one, and the random seeds pass |
+| The ring asserts the gathered source instead of vetoes | **Slightly looser** | It also dropped that no site has a negative power. The sum is still checked every 0.1 s |
+| The mean's bound is 0.05 points instead of 0.02 | **Looser, as the design's goal is** | The unit test of that bound at 4,000 sites is gone, and [28 ratios](ratio-under-churn.md) exceeded it |
+| The late timer's overshoot | **Looser** | At 30 ms it allows 1% instead of 0.01%, from the 21st reversal instead of the 5th, and the recovery may take 50 reversals instead of 30. The new case of 100 ms allows 10%, against a target of 3%, and any response time |
+| The other tests of overdrive | Accepted | The lags' test assumes a punctual timer. A crash in a late site's pulse may leave 50% of excess instead of 25%, which is a new case |
+| `reversal_does_not_wait_for_a_host_that_stalls_repeatedly` got milder stalls | Accepted since `31096b27` | Both workloads now run |
+| Expected failures with more or other seeds; the island's flow is judged by magnitude | Accepted | The assertions are as strict. The handover's seed 3 and the reserves' three seeds are now asserted to pass |
+| The lattice's and the status seed's expected failures are gone | Accepted as **untested bugs** | Their seeds pass without a traced fix, and the known issues list both |
+| The bill of seed 73000363 is no longer a known issue | Accepted | It has a clock skew, fails at `df7d0591` and passes at `5bcb80e1` |
+| The store's tests | Accepted | They follow its segments. The test of page headers lost its scan with that function |
