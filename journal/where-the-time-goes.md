@@ -157,3 +157,32 @@ A slowest response of several seconds is a late excursion from the tolerance, an
 
 **Question.** Do slow hosts still take the fleet to 0 W, now that lost sites hold and stalling ones move their power into reserve? And do inlets and claims
 leave enough room for 100,000 sites? The simulator has no stolen time, and the rig on a few cores measures those cores. The cluster is that of the last run of this size.
+
+One run of `5bcb80e1`, with the same scenario and seed. The machines were others, and the runs were not alternated.
+
+| Times in seconds | `d74ff293` | `5bcb80e1` |
+|---|---|---|
+| Response over all 43 setpoints: p50, p90, slowest. The limit is about 0.09 | 0.45, 2.80, 5.65 | 0.47, **1.14, 2.94** |
+| Longest time outside of a setpoint | | 1.14 |
+| Drops to 0 W | 2 | 0 |
+| A host's power starts to move: half, 90% and all of the hosts, p50 of the setpoints | 0.11, 0.12, 0.19 | 0.13, 0.14, 0.22 |
+| It has made half of its step | 0.17, 0.19, 0.36 | 0.20, 0.23, 0.39 |
+| It has made 90% of its step | 0.22, 0.27, 0.63 | 0.26, 0.32, 1.07 |
+| Cores until 90% of the hosts are there: programs, kernel, interrupts, disk, stolen, idle (%) | 14, 26, 6, 1, 9, 44 | **22, 37, 8, 0, 10, 23** |
+| Save: median, p99, slowest | 16.0, -, 19.0 | 14.7, 16.8, **21.9** |
+| Links with a record | | 99.3% |
+| A gateway's CPU time in the 30 s of the settlement: settlement thread, link thread | | 2.8 to 4.0, 2.3 to 2.7 |
+| Start-up; CPU of the median site | 27 | 30; 0.25% |
+| P1 | Fails `truthful_status` | **Fails** `truthful_status` in 39 of 130 rows, and `calm_tolerance` |
+| P3 | Passes | **Fails** `metered_energy` at one site: 6,131 for 6,329 Wh, with 183 allowed |
+
+**The machines are busy now, and no longer wait.** With 100 sites per core, a response takes two thirds of all cores, up from under half. The epochs are more frequent (every 0.5 instead
+of 0.75 s), and a setpoint has more datagrams and writes; their shares were not measured. The simulator, which has no CPU, answers 100,000 sites in 0.21 s.
+
+**Why the last ones were last: slower machines.** The last hosts of three of the five slowest setpoints had 21 to 45% of their time stolen. From 0.45 s after a setpoint, the largest
+error was 7.7%. Epochs took 1 s at first, and up to 4.7 s around the settlement. Their results then omitted up to 230 running sites, which status reported as unreachable.
+The period stayed near 0.5 s, and queueing made links look slow, so that they sent more copies: both add load to an overloaded host.
+
+**The gateways are no longer the limit.** For 100,000 sites, the sites' cost per setpoint is: either it falls, or a core gets at most about 65 sites.
+
+A fifth of the sites warned that their bill has an estimate. On one machine, the cause was a new meter that still reads zero at its first power.
