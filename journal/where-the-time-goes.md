@@ -186,3 +186,8 @@ The period stayed near 0.5 s, and queueing made links look slow, so that they se
 **The gateways are no longer the limit.** For 100,000 sites, the sites' cost per setpoint is: either it falls, or a core gets at most about 65 sites.
 
 A fifth of the sites warned that their bill has an estimate. On one machine, the cause was a new meter that still reads zero at its first power.
+
+## 4,000 sites with holds from recorded facts
+
+**Question.** The takeover, the failure detection, the pulses and the time have all changed since `b0ccde54`. What is the response of the same `churn` on real machines now?
+Its four mass faults are too few for a p99, so a second scenario with a fresh seed has one every 13 s. The cluster is that of the first table.
