@@ -105,7 +105,8 @@ function showCommand({ stop, setpoint, control, commanded_w: commandedW }) {
   const suffix = control === "manual" ? ", manual control" : "";
   if (stop !== null) showTile("commanded", "Stopped", `Since ${formatTime(stop.issued_at_ms)} UTC`, "critical");
   else if (setpoint === null) showTile("commanded", "None", `No unexpired setpoint${suffix}`);
-  else showTile("commanded", formatPower(commandedW), `Valid for ${Math.ceil(setpoint.expires_in_ms / 1000)} s${suffix}`);
+  else
+    showTile("commanded", formatPower(commandedW), `Valid for ${Math.ceil(setpoint.expires_in_ms / 1000)} s${suffix}`);
 }
 
 /** @param {Status} status */
