@@ -14,8 +14,6 @@ const FAULT_TIME_S: f64 = 10.0;
 const PHASES_S: [f64; 5] = [0.0, 0.1, 0.2, 0.3, 0.4];
 /// The settling time of a setpoint, in which an overdrive pulse may exceed the command.
 const SETTLING_TIME_S: f64 = 0.3;
-/// A loss is summed and leased within this time.
-const SUMMING_TIME_S: f64 = 1.1;
 /// The two sides of a takeover step a few milliseconds apart, so shorter or smaller excesses do not count.
 const MAX_POWER_SHARE: f64 = 1.05;
 const MAX_EXCESS_TIME_S: f64 = 0.15;
@@ -57,14 +55,10 @@ fn list_first_sites(site_count: u32) -> Vec<NodeId> {
 
 /// Judges the samples from the settling time after the first fault or the reversal, whichever is later.
 fn assert_no_excess(scenario: &Scenario) {
-    assert_no_excess_after_delay(scenario, SETTLING_TIME_S);
-}
-
-fn assert_no_excess_after_delay(scenario: &Scenario, delay_s: f64) {
     let simulation = Simulation::new(scenario, SimulationOptions::default()).unwrap();
     let reversal_s =
         (scenario.setpoints.iter().rfind(|row| row.power.0 < 0)).map_or(0.0, |row| row.time_s);
-    let start_s = scenario.faults[0].time_s.max(reversal_s) + delay_s;
+    let start_s = scenario.faults[0].time_s.max(reversal_s) + SETTLING_TIME_S;
     let power = simulation.finish().traces.power;
     let excess_rows = (power.iter()).filter(|row| {
         row.time_s >= start_s && row.total_power_w.abs() > MAX_POWER_SHARE * COMMAND_W
@@ -78,18 +72,13 @@ fn assert_no_excess_after_delay(scenario: &Scenario, delay_s: f64) {
 }
 
 /// `delays_s` are the times from the reversal to the fault.
-fn list_reversal_scenarios(
-    action: FaultAction,
-    delays_s: &[f64],
-    has_grid_meter: bool,
-) -> Vec<Scenario> {
+fn list_reversal_scenarios(action: FaultAction, delays_s: &[f64]) -> Vec<Scenario> {
     let mut scenarios = Vec::new();
     for phase_s in PHASES_S {
         for delay_s in delays_s {
             let time_s = FAULT_TIME_S + phase_s;
             let fault = build_fault(time_s + delay_s, action, list_first_sites(SITE_COUNT / 5));
             let mut scenario = build_scenario(vec![fault]);
-            scenario.settings.has_grid_meter = has_grid_meter;
             scenario.setpoints.retain(|row| row.time_s < FAULT_TIME_S);
             scenario.setpoints.push(SetpointRow {
                 time_s,
@@ -115,39 +104,17 @@ fn single_loss_causes_no_excess() {
 #[test]
 #[should_panic(expected = "beyond the command")]
 fn sites_that_die_just_after_a_reversal_cause_no_excess() {
-    list_reversal_scenarios(FaultAction::Kill, &[0.05, 0.1], false)
+    list_reversal_scenarios(FaultAction::Kill, &[0.05, 0.1])
         .iter()
         .for_each(assert_no_excess);
-}
-
-#[test]
-fn grid_meter_ends_the_excess_of_sites_that_die_just_after_a_reversal() {
-    for scenario in list_reversal_scenarios(FaultAction::Kill, &[0.05, 0.1], true) {
-        assert_no_excess_after_delay(&scenario, SUMMING_TIME_S);
-    }
 }
 
 #[test]
 #[should_panic(expected = "beyond the command")]
 fn batteries_that_stop_before_a_reversal_cause_no_excess() {
-    list_reversal_scenarios(FaultAction::KillWithBattery, &[-0.5], false)
+    list_reversal_scenarios(FaultAction::KillWithBattery, &[-0.5])
         .iter()
         .for_each(assert_no_excess);
-}
-
-#[test]
-fn grid_meter_prevents_the_excess_of_batteries_that_stop_before_a_reversal() {
-    list_reversal_scenarios(FaultAction::KillWithBattery, &[-1.2, -0.5, -0.1], true)
-        .iter()
-        .for_each(assert_no_excess);
-}
-
-#[test]
-fn grid_meter_with_an_offset_changes_no_hold() {
-    for mut scenario in list_reversal_scenarios(FaultAction::Kill, &[-0.5], true) {
-        scenario.settings.grid_meter_offset_mw = -1.0;
-        assert_no_excess(&scenario);
-    }
 }
 
 #[test]

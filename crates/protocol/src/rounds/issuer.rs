@@ -5,7 +5,6 @@
 
 use super::election::MAX_EPOCHS_PER_PERIOD;
 use super::finished_epoch::{FinishedEpoch, get_capacity};
-use super::grid_readings::GridReadings;
 use super::history::History;
 use super::latency::LatencyEstimator;
 use super::loss::Evidence;
@@ -57,7 +56,6 @@ pub enum TotalKind {
 #[derive(Default)]
 pub struct Issuer {
     pub latency: LatencyEstimator,
-    pub grid_readings: GridReadings,
     history: History,
     losses: Losses,
     /// The result of the newest lease.
@@ -78,7 +76,6 @@ impl Issuer {
     pub fn start_term(&mut self, inherited: Option<HeldLease>) {
         *self = Self {
             history: std::mem::take(&mut self.history).discard_leases(),
-            grid_readings: self.grid_readings.clone(),
             ..Self::default()
         };
         if let Some(lease) = inherited {
@@ -189,19 +186,7 @@ impl Issuer {
         let needed_at = (self.losses).find_urgent_time(now, command, self.announced_command)?;
         let timing = self.get_usual_timing(parameters);
         // The announcement may have to keep the least gap to the previous one.
-        let lead = timing.get_lead() + timing.period / MAX_EPOCHS_PER_PERIOD;
-        let metered_at = self
-            .losses
-            .find_measurable_loss()
-            .and_then(|(loss, window)| {
-                let time = (self.grid_readings).find_steady_time(
-                    now,
-                    window.silent_from,
-                    &self.history,
-                )?;
-                Some(time.min(loss.hold.earliest_end - lead))
-            });
-        Some((needed_at - lead).max(metered_at.unwrap_or_default()))
+        Some(needed_at - timing.get_lead() - timing.period / MAX_EPOCHS_PER_PERIOD)
     }
 
     /// Returns the end of the previous term's lease, if a term without a result may renew that. It cannot cause a
@@ -239,10 +224,9 @@ impl Issuer {
         } = request;
         let is_urgent = (self.find_urgent_time(now, parameters))
             .is_some_and(|time| time <= now + timing.period / MAX_EPOCHS_PER_PERIOD);
-        // A reading depends on charge levels, so it only changes an announcement that is due anyway.
-        let is_contradicted = self.apply_grid_readings(now);
-        let pending = (self.pending)
-            .take_if(|_| is_urgent || is_contradicted || !self.losses.awaits_return());
+        let pending = self
+            .pending
+            .take_if(|_| is_urgent || !self.losses.awaits_return());
         let is_new = pending.is_some();
         self.announced_command = command;
         if is_new {
@@ -273,29 +257,6 @@ impl Issuer {
             times,
             holds,
         ))
-    }
-
-    /// Measures the hold of a single loss that no lease omits yet. Returns whether that has changed it.
-    fn apply_grid_readings(&mut self, now: Instant) -> bool {
-        let lease = self
-            .history
-            .get_newest_lease()
-            .filter(|lease| lease.has_quorum);
-        let Some(((loss, window), lease)) = self.losses.find_measurable_loss().zip(lease) else {
-            return false;
-        };
-        let [before, after] = [
-            Instant::default()..=window.heard_until,
-            window.silent_from..=now.min(loss.hold.earliest_end),
-        ]
-        .map(|period| (self.grid_readings).find_steady_error(period, &self.history, &lease.totals));
-        before.zip(after).is_some_and(|(before, after)| {
-            (self.losses).apply_metered_error(
-                after.error - before.error,
-                after.command,
-                &lease.totals,
-            )
-        })
     }
 
     /// Returns the start of the lease of `epoch`, and whether it is a switch.

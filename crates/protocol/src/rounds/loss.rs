@@ -8,21 +8,19 @@ use super::history::{FaultWindow, History, widen_range};
 use crate::command::HeldLease;
 use crate::context::LinkActivity;
 use crate::wire::lanes::MissingPower;
-use nexbridge_dispatch::{FleetTotals, Hold, INSTANT_MARGIN, LeaseTiming, MAX_TRANSIENT};
+use nexbridge_dispatch::{Hold, INSTANT_MARGIN, LeaseTiming, MAX_TRANSIENT};
 use nexbridge_types::{Energy, Instant, Power};
 
 /// An initiator without a gateway majority stops its side within a period and this many latencies of the last
 /// announcement that both sides have heard. They cover an epoch that meets the split, and the flood of its result.
 const SUCCESSION_LATENCY_COUNT: u32 = 3;
 
-/// A site that dies while it speeds up a step holds at most this share of the step beyond its final value.
-const MAX_OVERSHOOT_SHARE: f64 = 0.5;
-
 #[derive(Clone, Copy)]
 pub struct PreviousResult {
     capacity: Energy,
     membership_digest: i32,
-    pub window: FaultWindow,
+    /// The sites were running until then.
+    pub heard_until: Instant,
 }
 
 pub struct Loss {
@@ -34,12 +32,10 @@ pub struct Loss {
     /// The last one that all of them have certainly followed.
     followed_command: Power,
     capacity_share: f64,
-    /// Whether the grid meter has contradicted the power that the commands give.
-    is_metered: bool,
     /// The announcement of the first result that omits the sites.
     pub leased_at: Option<Instant>,
     /// Whether the sites have a gateway or have only withdrawn. Only the old result allows for both answers.
-    pub may_hear_commands: bool,
+    may_hear_commands: bool,
     /// The result before the loss. `None` if the loss is that of the command.
     pub previous: Option<PreviousResult>,
     /// Whether a change of the command needs a switch at once. It is public, so it may affect an announcement's time.
@@ -114,13 +110,12 @@ impl Loss {
             followed_command: history.find_command(followed_until).1,
             held_commands: history.find_command_range(followed_until..=window.silent_from),
             capacity_share: epoch.compute_lost_share(),
-            is_metered: false,
             leased_at: None,
             may_hear_commands: lost_gateway_count > 0 || has_only_withdrawn,
             previous: Some(PreviousResult {
                 capacity: get_capacity(totals),
                 membership_digest,
-                window,
+                heard_until: window.heard_until,
             }),
             is_major: true,
             is_significant: true,
@@ -143,36 +138,6 @@ impl Loss {
                 .clamp(followed_power - max_change, followed_power + max_change)
         });
         (self.missing_power, self.hold) = (missing_power, self.hold.with_powers(powers));
-    }
-
-    /// Takes the `error` of the fleet's power under `command` and the previous result. The sites may have lost their
-    /// batteries too, or hold any part of a step, so the hold becomes the power that explains it. A reading that is
-    /// further from those powers has another cause. Returns whether the hold has changed.
-    pub fn apply_metered_error(
-        &mut self,
-        error: Power,
-        command: Power,
-        totals: &FleetTotals,
-    ) -> bool {
-        let power = self.missing_power.interpolate(command) + error;
-        let [lowest, highest] =
-            (self.held_commands).map(|command| self.missing_power.interpolate(command));
-        let overshoot = Power((MAX_OVERSHOOT_SHARE * (highest - lowest).0.abs() as f64) as i64);
-        let [lowest, highest] = [lowest - overshoot, highest + overshoot]
-            .into_iter()
-            .fold([Power::ZERO; 2], widen_range);
-        let bounded = power.clamp(lowest, highest);
-        let presumed = self
-            .hold
-            .compute_presumed_power(Instant::default(), command);
-        let is_significant = |error| totals.is_significant_error(error, command);
-        self.is_metered = is_significant(error)
-            && is_significant(bounded - presumed)
-            && (power - bounded).0.abs() <= (bounded - presumed).0.abs() / 2;
-        if self.is_metered {
-            self.hold = self.hold.with_powers([bounded; 2]);
-        }
-        self.is_metered
     }
 
     /// Adds the uncertainty of `other`, whose sites have replaced some of this loss's.
@@ -212,7 +177,6 @@ impl Loss {
             held_commands: [hold.command; 2],
             followed_command: hold.command,
             capacity_share: 0.0,
-            is_metered: false,
             leased_at: Some(announced_at),
             may_hear_commands: true,
             previous: None,
@@ -297,7 +261,7 @@ impl Loss {
         // Either error then leaves the range of the commands, which must not outlast the transient of a fault.
         match self.previous {
             Some(previous) if power.0.abs() > command.0.abs() => {
-                (end.min(previous.window.heard_until + MAX_TRANSIENT)).max(self.hold.earliest_end)
+                (end.min(previous.heard_until + MAX_TRANSIENT)).max(self.hold.earliest_end)
             }
             _ => end,
         }
@@ -305,7 +269,7 @@ impl Loss {
 
     /// Whether the previous result presumes that the lost sites have followed `command`, which they may not have heard.
     pub fn is_outdated(&self, command: Power) -> bool {
-        self.is_metered || !self.may_hear_commands && self.held_commands != [command; 2]
+        !self.may_hear_commands && self.held_commands != [command; 2]
     }
 }
 

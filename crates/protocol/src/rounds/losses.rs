@@ -1,10 +1,10 @@
 //! The losses of an initiator's term, whose totals overlap: one may measure a loss again, or count its sites again.
 
 use super::finished_epoch::FinishedEpoch;
-use super::history::{FaultWindow, push_bounded};
+use super::history::push_bounded;
 use super::loss::{Evidence, Loss};
 use crate::command::HeldLease;
-use nexbridge_dispatch::{FleetTotals, HOLD_COUNT, Hold};
+use nexbridge_dispatch::{HOLD_COUNT, Hold};
 use nexbridge_types::{Instant, Power};
 use std::collections::VecDeque;
 
@@ -81,7 +81,7 @@ impl Losses {
     /// Returns when the sites of the oldest loss that no lease omits were last known to be running.
     pub fn find_unleased_start(&self) -> Option<Instant> {
         let loss = self.losses.iter().find(|loss| loss.leased_at.is_none())?;
-        Some(loss.previous?.window.heard_until)
+        Some(loss.previous?.heard_until)
     }
 
     /// Returns when the first sites that no lease omits may stop.
@@ -94,26 +94,6 @@ impl Losses {
     pub fn awaits_return(&self) -> bool {
         (self.losses.iter())
             .any(|loss| loss.leased_at.is_none() && loss.is_major && loss.previous.is_some())
-    }
-
-    /// Returns the loss whose power the grid meter shows: the only major one, of sites that hear no commands, while no
-    /// lease omits them.
-    pub fn find_measurable_loss(&self) -> Option<(&Loss, FaultWindow)> {
-        let mut major_losses = self.losses.iter().filter(|loss| loss.is_major);
-        let loss = major_losses.next()?;
-        (loss.leased_at.is_none() && !loss.may_hear_commands && major_losses.next().is_none())
-            .then_some((loss, loss.previous?.window))
-    }
-
-    /// Passes its arguments to [`Loss::apply_metered_error`] of that loss.
-    pub fn apply_metered_error(
-        &mut self,
-        error: Power,
-        command: Power,
-        totals: &FleetTotals,
-    ) -> bool {
-        (self.losses.iter_mut().find(|loss| loss.is_major))
-            .is_some_and(|loss| loss.apply_metered_error(error, command, totals))
     }
 
     /// Records that the announcement of `now` omits the sites of every loss.

@@ -6,7 +6,6 @@
 mod early_offers;
 mod election;
 mod finished_epoch;
-mod grid_readings;
 mod history;
 mod initiator;
 mod issuer;
@@ -26,7 +25,6 @@ mod terms;
 #[cfg(test)]
 mod tests;
 
-pub use grid_readings::GridReadings;
 pub use open_epochs::OpenEpochs;
 pub use sum_history::{EpochSums, SumHistory, SumRecord};
 
@@ -159,10 +157,6 @@ impl Rounds {
             .chain(self.probes.poll_timeout())
             .chain(self.epochs.poll_timeout())
             .fold(self.election.poll_timeout(), Instant::min)
-    }
-
-    pub fn get_grid_readings(&self) -> GridReadings {
-        self.issuer.grid_readings.clone()
     }
 
     /// Returns whether the node is to test each of its links with a request.
