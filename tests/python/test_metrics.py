@@ -4,7 +4,7 @@ import re
 import subprocess
 from pathlib import Path
 
-from running_fleet import SITE_COUNT, TIMEOUT_S, run_fleet
+from running_fleet import SITE_COUNT, TIMEOUT_S, run_fleet, wait_until
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy" / "prometheus"
 
@@ -29,6 +29,10 @@ def test_metrics_are_valid_and_cover_the_alert_rules(tmp_path: Path) -> None:
     with run_fleet(tmp_path) as fleet:
         fleet.run_command("setpoint 2MW --once")
         fleet.wait_for_power(2_000_000)
+        wait_until(
+            "the first census has ended",
+            lambda: b"nexbridge_links" in fleet.fetch_path("/metrics"),
+        )
         metrics = fleet.fetch_path("/metrics")
     run_promtool("check metrics", metrics)
     samples = dict(
