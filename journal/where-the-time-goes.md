@@ -191,3 +191,38 @@ A fifth of the sites warned that their bill has an estimate. On one machine, the
 
 **Question.** The takeover, the failure detection, the pulses and the time have all changed since `b0ccde54`. What is the response of the same `churn` on real machines now?
 Its four mass faults are too few for a p99, so a second scenario with a fresh seed has one every 13 s. The cluster is that of the first table.
+
+One run of each at `54fccc52`, without a grid meter. The machines had 11 and 15% of their time stolen, against 5% for `b0ccde54`, and the runs were not alternated.
+
+| Times in seconds | `churn`, `b0ccde54` | `churn` | `dense` |
+|---|---|---|---|
+| Response: p50, p90, **p99**, slowest. The limit under a fault is 0.8 | 0.19, 0.22, **0.90**, 1.35 | 0.21, 0.27, **0.77**, 1.29 | 0.26, 0.70, **2.45**, 3.11 |
+| Unfinished responses | 0 of 126 | 0 of 126 | 2 of 101 |
+| Time outside per setpoint, p99 | 0.67 | 0.77 | 1.50 |
+| Worst error; time within the tolerance | 20%; 99.3% | 20%; 99.2% | 26%; 95.1% |
+| A host's power starts to move: half, 90% and all of the hosts, p50 of the setpoints | 0.07, 0.07, 0.08 | 0.07, 0.08, 0.09 | 0.07, 0.08, 0.11 |
+| The same, p99 | 0.07, 0.08, 0.22 | 0.08, 0.10, 0.24 | 0.08, 0.11, 0.38 |
+| Half of its step: p50 | 0.11, 0.12, 0.13 | 0.12, 0.13, 0.16 | 0.12, 0.14, 0.20 |
+| p99 | 0.12, 0.14, 0.39 | 0.13, 0.16, 0.39 | 0.14, 0.18, 1.72 |
+| 90% of its step: p50 | 0.15, 0.16, 0.19 | 0.16, 0.17, 0.23 | 0.16, 0.19, 0.30 |
+| Cores: programs, kernel, interrupts, disk, stolen, idle (%) | 8, 13, 3, 1, 5, 70 | 9, 15, 3, 0, 11, 62 | 9, 15, 3, 0, 15, 56 |
+| Mean charge by ratio consensus | 42% | **99%** | 89% |
+| CPU of the median site | 0.30% | **0.36%** | 0.44% |
+| Promises | P1 to P4 pass | P1 to P4 pass | P1 to P4 pass |
+
+**`churn` shows no gain in the response beyond the noise.** The new holds removed wrong answers in cases that it does not have. Ratio consensus gained, and the cost per site rose.
+
+**The machines mostly wait. Why the last ones were last: a fault.** The worst error of `dense` came 0.3 s after a setpoint, and 0.5 s after a tenth of the sites was paused.
+In the simulator, [sites that are lost during a step](takeover.md) hold an unknown part of it for 2 s; I did not trace these runs' slowest setpoints. Three of the five last hosts also had 33 to 44% of their time stolen.
+
+### The demo on one machine
+
+On a quiet machine of 32 cores, alternately, three times each. A run of 4,000 sites has only 2 setpoints, and one of 2,048 has 5. The candidate keeps its files in memory.
+
+| | `df7d0591` | `3f2d3255` |
+|---|---|---|
+| 4,000 sites: start-up (s) | 14.9, 14.2, 12.4 | **9.8, 9.8, 10.3** |
+| Slowest response (s); runs that pass | 0.22, 0.32, 0.23; 2 | 0.20, 0.20, 0.19; 3 |
+| 2,048 sites: start-up (s) | 7.5, 8.5, 7.0 | 6.5, 6.9, 5.9 |
+| Slowest response (s); runs that pass | 0.16; 3 | 0.16; 3 |
+| CPU of the median site (%) | 0.200 to 0.203 | 0.210 to 0.222 |
