@@ -61,3 +61,5 @@ No sample of the 16 s after a command exceeded its cap.
 - `ledger close` and price changes across a step. Whether the sites save the 105,000 intervals of a year's step: none had saved the last one after 80 s.
 - The station of 0.3.0, two stations, `--gateways` in a provisional era, and key removals.
 - The cap with field inverters, under a varying command, or at more than 50 sites.
+
+The scripts are in the commit "Add the scripts of the mesh time's review".

@@ -369,3 +369,13 @@ fn status_states_the_power_while_a_lower_cap_takes_effect() {
 fn capped_island_cancels_the_offsets_of_its_inverters() {
     assert_rule_holds_in_campaign(Campaign::Limits, &[92_000_867], "islands_idle");
 }
+
+/// Every site loses its disk while its new meter reads zero.
+#[test]
+#[should_panic(expected = "metered_energy")]
+fn return_of_a_zero_register_after_a_lost_disk_is_not_overruled() {
+    let scenario = generate_random_scenario(Campaign::Settlement, 97_100_915).unwrap();
+    for seed in 2..14 {
+        assert_rule_holds(&scenario, seed, "metered_energy");
+    }
+}
