@@ -8,6 +8,7 @@ mod limit;
 pub mod mesh;
 pub mod quantity;
 pub mod releases;
+mod request;
 pub mod settlement;
 mod stop;
 mod time;
@@ -19,86 +20,40 @@ pub use limit::{
     ActiveLimit, LimitId, LimitKind, LimitReleaseRequest, LimitRequest, LimitState, LimitTerms,
 };
 pub use nexbridge_commands::{Acknowledgement, Refusal, RefusalCode, Ticket};
+pub use request::OperatorRequest;
 pub use stop::{ActiveStop, ReleaseRequest, StopId, StopRequest};
 pub use time::{AnchorRequest, ClockStatus};
 
-use ed25519_dalek::Signature;
-use nexbridge_types::keys::SignerKey;
-use nexbridge_types::{GatewaySet, Power, Setpoint, Signed};
+use nexbridge_types::Setpoint;
+use request::define_request;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// A setpoint and the operator's Ed25519 signature over it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct SetpointRequest {
-    /// The ID of the fleet, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
-    pub fleet_id: [u8; 16],
-    /// When the command was given, in microseconds of the clock of `issued_at_ms`. The highest one wins.
-    pub sequence: u64,
-    /// The fleet's total power. Positive is discharge.
-    pub power_w: i64,
-    /// The time of signing: the mesh time of a ticket, or the fleet time.
-    pub issued_at_ms: u64,
-    /// Validity from `issued_at_ms`, at most 30,000.
-    pub lifetime_ms: u32,
-    /// Bit `i` is gateway `g<i>`. The component with a majority of these delivers the command.
-    /// Must equal the status's `gateway_mask`, unless `overrides_gateways` is true.
-    pub gateway_mask: u16,
-    /// Whether the operator has chosen a subset of the manifest's gateways. It is not signed.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub overrides_gateways: bool,
-    /// Whether it is that of a remote client, which a manual setpoint locks out. If true, the signed bytes end with the byte 1.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_remote: bool,
-    /// Has no effect.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub given_at_ms: Option<u64>,
-    /// The signer's Ed25519 public key, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
-    pub operator_key: [u8; 32],
-    /// The Ed25519 signature, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
-    pub signature: [u8; 64],
-}
-
-impl From<&Signed<Setpoint>> for SetpointRequest {
-    fn from(Signed { value, signature }: &Signed<Setpoint>) -> Self {
-        Self {
-            fleet_id: value.fleet_id,
-            sequence: value.sequence,
-            power_w: value.power.0,
-            issued_at_ms: value.issued_at_ms,
-            lifetime_ms: value.lifetime_ms,
-            gateway_mask: value.gateways.0,
-            overrides_gateways: false,
-            is_remote: value.is_remote,
-            given_at_ms: None,
-            operator_key: value.operator_key.0,
-            signature: signature.to_bytes(),
-        }
+define_request! {
+    /// A setpoint and the operator's Ed25519 signature over it.
+    SetpointRequest for Setpoint at "v1/setpoints" {
+        /// When the command was given, in microseconds of the clock of `issued_at_ms`. The highest one wins.
+        sequence: u64 => sequence,
+        /// The fleet's total power. Positive is discharge.
+        power_w: i64 => power,
+        /// The time of signing: the mesh time of a ticket, or the fleet time.
+        issued_at_ms: u64 => issued_at_ms,
+        /// Validity from `issued_at_ms`, at most 30,000.
+        lifetime_ms: u32 => lifetime_ms,
+        /// Bit `i` is gateway `g<i>`. The component with a majority of these delivers the command.
+        /// Must equal the status's `gateway_mask`, unless `overrides_gateways` is true.
+        gateway_mask: u16 => gateways,
+        /// Whether it is that of a remote client, which a manual setpoint locks out. If true, the signed bytes end with the byte 1.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_remote: bool => is_remote,
     }
-}
-
-impl From<SetpointRequest> for Signed<Setpoint> {
-    fn from(request: SetpointRequest) -> Self {
-        Self {
-            value: Setpoint {
-                fleet_id: request.fleet_id,
-                sequence: request.sequence,
-                power: Power(request.power_w),
-                issued_at_ms: request.issued_at_ms,
-                lifetime_ms: request.lifetime_ms,
-                gateways: GatewaySet(request.gateway_mask),
-                operator_key: SignerKey(request.operator_key),
-                is_remote: request.is_remote,
-            },
-            signature: Signature::from_bytes(&request.signature),
-        }
+    unsigned {
+        /// Whether the operator has chosen a subset of the manifest's gateways. It is not signed.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        overrides_gateways: bool,
+        /// Has no effect.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        given_at_ms: Option<u64>,
     }
 }
 

@@ -1,10 +1,9 @@
 //! The bodies that concern limits on power.
 
-use ed25519_dalek::Signature;
+use crate::request::{convert_field, define_request};
 use nexbridge_commands::{LimitOrder, LimitRelease, OrderId};
-use nexbridge_types::keys::SignerKey;
 use nexbridge_types::limit::{self, Limit};
-use nexbridge_types::{FleetTime, Power, Signed};
+use nexbridge_types::{FleetTime, Power};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -59,51 +58,13 @@ impl From<LimitTerms> for Limit {
     }
 }
 
-/// A limit, and the operator's Ed25519 signature over it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct LimitRequest {
-    /// The ID of the fleet, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
-    pub fleet_id: [u8; 16],
-    /// A number below 2^63 that no earlier limit has had, such as a random one. A repeated limit has no effect.
-    pub nonce: u64,
-    /// What it bounds, and when.
-    pub limit: LimitTerms,
-    /// The signer's Ed25519 public key, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
-    pub operator_key: [u8; 32],
-    /// The Ed25519 signature, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
-    pub signature: [u8; 64],
-}
-
-impl From<&Signed<LimitOrder>> for LimitRequest {
-    fn from(Signed { value, signature }: &Signed<LimitOrder>) -> Self {
-        Self {
-            fleet_id: value.fleet_id,
-            nonce: value.nonce,
-            limit: value.limit.into(),
-            operator_key: value.operator_key.0,
-            signature: signature.to_bytes(),
-        }
-    }
-}
-
-impl From<LimitRequest> for Signed<LimitOrder> {
-    fn from(request: LimitRequest) -> Self {
-        Self {
-            value: LimitOrder {
-                fleet_id: request.fleet_id,
-                nonce: request.nonce,
-                limit: request.limit.into(),
-                operator_key: SignerKey(request.operator_key),
-            },
-            signature: Signature::from_bytes(&request.signature),
-        }
+define_request! {
+    /// A limit, and the operator's Ed25519 signature over it.
+    LimitRequest for LimitOrder at "v1/limits" {
+        /// A number below 2^63 that no earlier limit has had, such as a random one. A repeated limit has no effect.
+        nonce: u64 => nonce,
+        /// What it bounds, and when.
+        limit: LimitTerms => limit,
     }
 }
 
@@ -112,47 +73,14 @@ impl From<LimitRequest> for Signed<LimitOrder> {
 #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
 pub struct LimitId(#[serde(with = "hex")] pub [u8; 16]);
 
-/// A release of limits, and the operator's Ed25519 signature over it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct LimitReleaseRequest {
-    /// The ID of the fleet, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
-    pub fleet_id: [u8; 16],
-    /// The limits that it ends, from the status's `limits`. From 1 to 256.
-    pub limit_ids: Vec<LimitId>,
-    /// The signer's Ed25519 public key, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
-    pub operator_key: [u8; 32],
-    /// The Ed25519 signature, in hexadecimal.
-    #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
-    pub signature: [u8; 64],
-}
+convert_field!(LimitId, OrderId, |id| LimitId(id.0), OrderId(id.0));
+convert_field!(LimitTerms, Limit, |limit| (*limit).into(), limit.into());
 
-impl From<&Signed<LimitRelease>> for LimitReleaseRequest {
-    fn from(Signed { value, signature }: &Signed<LimitRelease>) -> Self {
-        Self {
-            fleet_id: value.fleet_id,
-            limit_ids: value.limit_ids.iter().map(|id| LimitId(id.0)).collect(),
-            operator_key: value.operator_key.0,
-            signature: signature.to_bytes(),
-        }
-    }
-}
-
-impl From<LimitReleaseRequest> for Signed<LimitRelease> {
-    fn from(request: LimitReleaseRequest) -> Self {
-        Self {
-            value: LimitRelease {
-                fleet_id: request.fleet_id,
-                limit_ids: request.limit_ids.iter().map(|id| OrderId(id.0)).collect(),
-                operator_key: SignerKey(request.operator_key),
-            },
-            signature: Signature::from_bytes(&request.signature),
-        }
+define_request! {
+    /// A release of limits, and the operator's Ed25519 signature over it.
+    LimitReleaseRequest for LimitRelease at "v1/limits/release" {
+        /// The limits that it ends, from the status's `limits`. From 1 to 256.
+        limit_ids: Vec<LimitId> => limit_ids,
     }
 }
 

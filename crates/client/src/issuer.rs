@@ -7,8 +7,8 @@ use super::ClientError;
 use super::gateway_reports::{ClockSample, GatewayReport, GatewayReports};
 use super::receipt::OperatorKeys;
 use nexbridge_api::{
-    Acknowledgement, AnchorRequest, HandBackRequest, Refusal, RefusalCode, ReleaseRequest,
-    SetpointRequest, Status, StopRequest, Ticket,
+    Acknowledgement, AnchorRequest, HandBackRequest, OperatorRequest, Refusal, RefusalCode,
+    ReleaseRequest, SetpointRequest, Status, StopRequest, Ticket,
 };
 use nexbridge_commands::{
     AnchorOrder, CONCURRENCY_WINDOW_MS, HandBack, OrderId, Release, StopOrder,
@@ -151,7 +151,7 @@ impl Issuer {
         };
         SignedRequest {
             issued_by: now,
-            ..self.encode_request("v1/setpoints", rank, &request)
+            ..self.encode_request(rank, &request)
         }
     }
 
@@ -161,8 +161,7 @@ impl Issuer {
             sequence: rank,
             operator_key: self.operator_key,
         };
-        let request = HandBackRequest::from(&Signed::new(order, &self.secret));
-        self.encode_request("v1/hand-back", rank, &request)
+        self.sign_request::<HandBackRequest>(rank, order)
     }
 
     pub fn sign_anchor(&self, mesh_time: MeshTime, fleet_time: FleetTime) -> SignedRequest {
@@ -172,8 +171,7 @@ impl Issuer {
             fleet_time,
             operator_key: self.operator_key,
         };
-        let request = AnchorRequest::from(&Signed::new(order, &self.secret));
-        self.encode_request("v1/time", mesh_time.to_rank(), &request)
+        self.sign_request::<AnchorRequest>(mesh_time.to_rank(), order)
     }
 
     pub fn sign_stop(&self, nonce: u64, wall_time: FleetTime) -> SignedRequest {
@@ -184,11 +182,7 @@ impl Issuer {
             issued_at: wall_time,
             operator_key: self.operator_key,
         };
-        self.encode_request(
-            "v1/stop",
-            nonce,
-            &StopRequest::from(&Signed::new(stop, &self.secret)),
-        )
+        self.sign_request::<StopRequest>(nonce, stop)
     }
 
     pub fn sign_release(&mut self, sequence: u64, stop_ids: Vec<OrderId>) -> SignedRequest {
@@ -199,18 +193,16 @@ impl Issuer {
             stop_ids,
             operator_key: self.operator_key,
         };
-        let request = ReleaseRequest::from(&Signed::new(release, &self.secret));
-        self.encode_request("v1/stop/release", sequence, &request)
+        self.sign_request::<ReleaseRequest>(sequence, release)
     }
 
-    fn encode_request(
-        &self,
-        path: &'static str,
-        sequence: u64,
-        request: &impl serde::Serialize,
-    ) -> SignedRequest {
+    fn sign_request<R: OperatorRequest>(&self, sequence: u64, order: R::Order) -> SignedRequest {
+        self.encode_request(sequence, &R::from(&Signed::new(order, &self.secret)))
+    }
+
+    fn encode_request<R: OperatorRequest>(&self, sequence: u64, request: &R) -> SignedRequest {
         SignedRequest {
-            path,
+            path: R::PATH,
             body: serde_json::to_vec(request).expect("a request has only numbers and strings"),
             sequence,
             gateways: self.get_gateways(),

@@ -3,6 +3,7 @@
 mod access;
 mod backup;
 mod blocking;
+mod command_routes;
 mod commands;
 mod dashboard;
 #[cfg(test)]

@@ -2,9 +2,10 @@
 
 use super::access::{AccessPolicy, check_access};
 use super::blocking::{JobClass, run_blocking};
+use super::command_routes::{CommandDescription, build_command_router};
 use super::dashboard::build_dashboard_router;
 use super::state::{GatewayState, Notification};
-use super::{commands, history, settlement};
+use super::{history, settlement};
 use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
@@ -35,13 +36,6 @@ pub(super) type SharedState = State<Arc<GatewayState>>;
         description = "Positive power is discharge. No response contains a charge level."
     ),
     paths(
-        commands::submit_setpoint,
-        commands::submit_stop,
-        commands::submit_release,
-        commands::submit_limit,
-        commands::submit_limit_release,
-        commands::submit_anchor,
-        commands::submit_hand_back,
         get_status,
         get_outages,
         get_releases,
@@ -66,15 +60,12 @@ pub(super) type SharedState = State<Arc<GatewayState>>;
 )]
 struct ApiDescription;
 
+fn describe_api() -> utoipa::openapi::OpenApi {
+    ApiDescription::openapi().merge_from(CommandDescription::openapi())
+}
+
 pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Router {
     Router::new()
-        .route("/v1/setpoints", post(commands::submit_setpoint))
-        .route("/v1/stop", post(commands::submit_stop))
-        .route("/v1/stop/release", post(commands::submit_release))
-        .route("/v1/limits", post(commands::submit_limit))
-        .route("/v1/limits/release", post(commands::submit_limit_release))
-        .route("/v1/hand-back", post(commands::submit_hand_back))
-        .route("/v1/time", post(commands::submit_anchor))
         .route("/v1/status", get(get_status))
         .route("/v1/outages", get(get_outages))
         .route("/v1/mesh", get(get_mesh))
@@ -89,10 +80,8 @@ pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Ro
         .route("/v1/history.csv", get(history::routes::export_history))
         .route("/v1/manifest-updates", post(submit_manifest_update))
         .route("/metrics", get(get_metrics))
-        .route(
-            "/openapi.json",
-            get(async || Json(ApiDescription::openapi())),
-        )
+        .route("/openapi.json", get(async || Json(describe_api())))
+        .merge(build_command_router())
         .merge(settlement::routes::build_settlement_router())
         .merge(build_dashboard_router())
         .layer(middleware::from_fn_with_state(policy, check_access))
@@ -242,7 +231,7 @@ mod tests {
 
     #[test]
     fn every_field_and_parameter_has_a_description() {
-        let api = serde_json::json!(ApiDescription::openapi());
+        let api = serde_json::json!(describe_api());
         let list_entries = |value: &Value| value.as_object().cloned().unwrap_or_default();
         let mut fields = Vec::new();
         for (schema_name, schema) in list_entries(&api["components"]["schemas"]) {

@@ -17,9 +17,7 @@ mod shortfall_log;
 mod status;
 mod submission;
 
-pub use request::{
-    DELIVERY_TIMEOUT, ORDER_CONFIRMATION_TIMEOUT, VerifiedOrder, VerifiedSetpoint, VerifiedSetting,
-};
+pub use request::{Answer, PendingAnswer, RequestSummary, VerifiedRequest};
 pub use roster::{NEVER_MS, WatchdogTimeouts};
 
 use clock::ViewClock;

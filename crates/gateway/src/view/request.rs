@@ -1,20 +1,19 @@
-//! Everything that decides an operator's request, from its JSON fields to the gateway's answer.
+//! Everything that decides an operator's request, from its JSON body to the gateway's answer.
 //!
 //! Verification needs no state, and keeps forgeries away from the node's thread, the rate limit and the
 //! command log. Only a verified request can be submitted.
 
 use super::FleetView;
 use nexbridge_api::{
-    Acknowledgement, AnchorRequest, HandBackRequest, LimitReleaseRequest, LimitRequest, Refusal,
-    RefusalCode, ReleaseRequest, SetpointRequest, StopRequest,
+    Acknowledgement, AnchorRequest, HandBackRequest, LimitReleaseRequest, LimitRequest,
+    OperatorRequest, Refusal, RefusalCode, ReleaseRequest, SetpointRequest, StopRequest,
 };
 use nexbridge_commands::{
     AcceptedOrder, AnchorOrder, HandBack, LimitOrder, LimitRelease, MAX_LIMIT_COUNT,
-    MAX_STOP_COUNT, OrderId, Release, StopOrder, StopService,
+    MAX_STOP_COUNT, OrderId, Release, StopOrder, StopService, UnconfirmedOrder,
 };
 use nexbridge_protocol::Node;
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::signed::Signable;
 use nexbridge_types::{
     FleetParameters, FleetTime, Instant, Power, Setpoint, SetpointTimes, Signed,
 };
@@ -22,276 +21,314 @@ use std::time::Duration;
 
 /// How long the answer to a setpoint waits for a gateway majority. It leaves 1 s of the client's timeout to
 /// the network.
-pub const DELIVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// The same for a stop or a release, which leaves 0.5 s.
-pub const ORDER_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+const DELIVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// The same for any other command, which leaves 0.5 s.
+const ORDER_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
-fn verify_command<T: Signable>(
-    parameters: &FleetParameters,
-    signed: &Signed<T>,
-    fleet_id: [u8; 16],
-    key: SignerKey,
-) -> Result<(), Refusal> {
-    let message = if parameters.fleet_id != fleet_id || !parameters.operator_keys.contains(&key) {
-        "fleet_id or operator_key is not in this gateway's manifest"
-    } else if !signed.is_signed_by(&key) {
-        "the signature does not match operator_key"
-    } else {
-        return Ok(());
-    };
-    Err(Refusal::new(RefusalCode::Forbidden, message))
-}
-
-pub struct VerifiedSetpoint {
-    signed: Signed<Setpoint>,
-    overrides_gateways: bool,
-}
-
-impl VerifiedSetpoint {
-    pub fn new(request: SetpointRequest, parameters: &FleetParameters) -> Result<Self, Refusal> {
-        let overrides_gateways = request.overrides_gateways;
-        let signed = Signed::<Setpoint>::from(request);
-        let setpoint = &signed.value;
-        verify_command(
-            parameters,
-            &signed,
-            setpoint.fleet_id,
-            setpoint.operator_key,
-        )?;
-        Ok(Self {
-            signed,
-            overrides_gateways,
-        })
-    }
-
-    pub fn get_setpoint(&self) -> &Setpoint {
-        &self.signed.value
-    }
-}
-
-enum Setting {
+enum Command {
+    Setpoint {
+        signed: Signed<Setpoint>,
+        overrides_gateways: bool,
+    },
     Anchor(AnchorOrder),
     HandBack(HandBack),
-}
-
-/// A request that only the gateways keep, and that their announcements put into effect.
-pub struct VerifiedSetting(Setting);
-
-impl VerifiedSetting {
-    pub fn from_anchor(
-        request: AnchorRequest,
-        parameters: &FleetParameters,
-    ) -> Result<Self, Refusal> {
-        let signed = Signed::<AnchorOrder>::from(request);
-        verify_command(
-            parameters,
-            &signed,
-            signed.value.fleet_id,
-            signed.value.operator_key,
-        )?;
-        Ok(Self(Setting::Anchor(signed.value)))
-    }
-
-    pub fn from_hand_back(
-        request: HandBackRequest,
-        parameters: &FleetParameters,
-    ) -> Result<Self, Refusal> {
-        let signed = Signed::<HandBack>::from(request);
-        verify_command(
-            parameters,
-            &signed,
-            signed.value.fleet_id,
-            signed.value.operator_key,
-        )?;
-        Ok(Self(Setting::HandBack(signed.value)))
-    }
-
-    /// Returns its kind, its rank and its key, for the command log.
-    pub fn describe_request(&self) -> (&'static str, u64, SignerKey) {
-        match &self.0 {
-            Setting::Anchor(order) => ("set_time", order.mesh_time.to_rank(), order.operator_key),
-            Setting::HandBack(order) => ("hand_back", order.sequence, order.operator_key),
-        }
-    }
-}
-
-enum SignedOrder {
     Stop(Signed<StopOrder>),
     Release(Signed<Release>),
     Limit(Signed<LimitOrder>),
     LimitRelease(Signed<LimitRelease>),
 }
 
-pub struct VerifiedOrder(SignedOrder);
+/// What the command log records of a request.
+#[derive(Clone, Copy)]
+pub struct RequestSummary {
+    pub kind: &'static str,
+    pub sequence: u64,
+    pub power: Option<Power>,
+    pub operator_key: SignerKey,
+}
 
-impl VerifiedOrder {
-    pub fn from_stop(request: StopRequest, parameters: &FleetParameters) -> Result<Self, Refusal> {
-        if !request.is_stopped {
-            let message =
-                "is_stopped is false; a release names its stops, and is posted to /v1/stop/release";
-            return Err(Refusal::new(RefusalCode::InvalidRequest, message));
+impl Command {
+    fn check_ranges(&self) -> Result<(), Refusal> {
+        let message = match self {
+            Self::Stop(stop) if !stop.value.is_stopped => {
+                "is_stopped is false; a release names its stops, and is posted to /v1/stop/release"
+                    .into()
+            }
+            Self::Release(release) if release.value.stop_ids.len() > MAX_STOP_COUNT => {
+                let stop_count = release.value.stop_ids.len();
+                format!("stop_ids has {stop_count} items, expected at most {MAX_STOP_COUNT}")
+            }
+            Self::Limit(order) => return order.value.check_ranges(),
+            Self::LimitRelease(release)
+                if !(1..=MAX_LIMIT_COUNT).contains(&release.value.limit_ids.len()) =>
+            {
+                let limit_count = release.value.limit_ids.len();
+                format!("limit_ids has {limit_count} items, expected 1 to {MAX_LIMIT_COUNT}")
+            }
+            _ => return Ok(()),
+        };
+        Err(Refusal::new(RefusalCode::InvalidRequest, message))
+    }
+
+    fn build_summary(&self, operator_key: SignerKey) -> RequestSummary {
+        let (kind, sequence, power) = match self {
+            Self::Setpoint { signed, .. } => {
+                ("setpoint", signed.value.sequence, Some(signed.value.power))
+            }
+            Self::Anchor(order) => ("set_time", order.mesh_time.to_rank(), None),
+            Self::HandBack(order) => ("hand_back", order.sequence, None),
+            Self::Stop(stop) => ("stop", stop.value.sequence, None),
+            Self::Release(release) => ("release", release.value.sequence, None),
+            Self::Limit(order) => ("limit", order.value.nonce, Some(order.value.limit.power)),
+            Self::LimitRelease(release) => {
+                let id = OrderId::from_order(&release.value);
+                ("limit_release", id.to_number(), None)
+            }
+        };
+        RequestSummary {
+            kind,
+            sequence,
+            power,
+            operator_key,
         }
-        let signed = Signed::<StopOrder>::from(request);
-        verify_command(
-            parameters,
-            &signed,
-            signed.value.fleet_id,
-            signed.value.operator_key,
-        )?;
-        Ok(Self(SignedOrder::Stop(signed)))
     }
+}
 
-    pub fn from_release(
-        request: ReleaseRequest,
-        parameters: &FleetParameters,
-    ) -> Result<Self, Refusal> {
-        let stop_count = request.stop_ids.len();
-        if stop_count > MAX_STOP_COUNT {
-            let message =
-                format!("stop_ids has {stop_count} items, expected at most {MAX_STOP_COUNT}");
-            return Err(Refusal::new(RefusalCode::InvalidRequest, message));
-        }
-        let signed = Signed::<Release>::from(request);
-        verify_command(
-            parameters,
-            &signed,
-            signed.value.fleet_id,
-            signed.value.operator_key,
-        )?;
-        Ok(Self(SignedOrder::Release(signed)))
-    }
+pub struct VerifiedRequest {
+    command: Command,
+    pub summary: RequestSummary,
+}
 
-    pub fn from_limit(
-        request: LimitRequest,
-        parameters: &FleetParameters,
-    ) -> Result<Self, Refusal> {
-        let signed = Signed::<LimitOrder>::from(request);
-        let order = &signed.value;
-        order.check_ranges()?;
-        verify_command(parameters, &signed, order.fleet_id, order.operator_key)?;
-        Ok(Self(SignedOrder::Limit(signed)))
-    }
-
-    pub fn from_limit_release(
-        request: LimitReleaseRequest,
-        parameters: &FleetParameters,
-    ) -> Result<Self, Refusal> {
-        let limit_count = request.limit_ids.len();
-        if !(1..=MAX_LIMIT_COUNT).contains(&limit_count) {
-            let message =
-                format!("limit_ids has {limit_count} items, expected 1 to {MAX_LIMIT_COUNT}");
-            return Err(Refusal::new(RefusalCode::InvalidRequest, message));
-        }
-        let signed = Signed::<LimitRelease>::from(request);
-        let release = &signed.value;
-        verify_command(parameters, &signed, release.fleet_id, release.operator_key)?;
-        Ok(Self(SignedOrder::LimitRelease(signed)))
-    }
-
-    /// Returns its kind in the command log, and the power of a limit.
-    pub fn describe_order(&self) -> (&'static str, Option<Power>) {
-        match &self.0 {
-            SignedOrder::Stop(_) => ("stop", None),
-            SignedOrder::Release(_) => ("release", None),
-            SignedOrder::Limit(order) => ("limit", Some(order.value.limit.power)),
-            SignedOrder::LimitRelease(_) => ("limit_release", None),
+impl VerifiedRequest {
+    pub fn get_max_body_length(path: &str) -> usize {
+        match path {
+            // It leaves room for the most ids, each on an indented line.
+            ReleaseRequest::PATH | LimitReleaseRequest::PATH => 16_384,
+            _ => 4_096,
         }
     }
 
-    pub fn get_sequence(&self) -> u64 {
-        match &self.0 {
-            SignedOrder::Stop(stop) => stop.value.sequence,
-            SignedOrder::Release(release) => release.value.sequence,
-            SignedOrder::Limit(order) => order.value.nonce,
-            SignedOrder::LimitRelease(release) => OrderId::from_order(&release.value).to_number(),
+    /// # Panics
+    /// If `path` is no [`OperatorRequest::PATH`].
+    pub fn parse(path: &str, body: &[u8], parameters: &FleetParameters) -> Result<Self, Refusal> {
+        let body = Body(body, parameters);
+        match path {
+            SetpointRequest::PATH => {
+                body.verify_request(|request: &SetpointRequest, signed| Command::Setpoint {
+                    signed,
+                    overrides_gateways: request.overrides_gateways,
+                })
+            }
+            AnchorRequest::PATH => {
+                body.verify_request(|_: &AnchorRequest, order| Command::Anchor(order.value))
+            }
+            HandBackRequest::PATH => {
+                body.verify_request(|_: &HandBackRequest, order| Command::HandBack(order.value))
+            }
+            StopRequest::PATH => body.verify_request(|_: &StopRequest, stop| Command::Stop(stop)),
+            ReleaseRequest::PATH => {
+                body.verify_request(|_: &ReleaseRequest, order| Command::Release(order))
+            }
+            LimitRequest::PATH => {
+                body.verify_request(|_: &LimitRequest, order| Command::Limit(order))
+            }
+            LimitReleaseRequest::PATH => {
+                body.verify_request(|_: &LimitReleaseRequest, order| Command::LimitRelease(order))
+            }
+            _ => panic!("{path} is the path of no command"),
+        }
+    }
+}
+
+/// A request's JSON, and the parameters against which it is verified.
+struct Body<'a>(&'a [u8], &'a FleetParameters);
+
+impl Body<'_> {
+    fn verify_request<R: OperatorRequest + Clone>(
+        self,
+        build_command: impl FnOnce(&R, Signed<R::Order>) -> Command,
+    ) -> Result<VerifiedRequest, Refusal> {
+        let Self(json, parameters) = self;
+        let request: R = serde_json::from_slice(json).map_err(|error| {
+            let message = format!("invalid JSON body: {error}");
+            Refusal::new(RefusalCode::InvalidRequest, message)
+        })?;
+        let (fleet_id, key) = request.get_signer();
+        let signed: Signed<R::Order> = request.clone().into();
+        let is_known = parameters.fleet_id == fleet_id && parameters.operator_keys.contains(&key);
+        let is_signed = is_known && signed.is_signed_by(&key);
+        let command = build_command(&request, signed);
+        command.check_ranges()?;
+        let message = if !is_known {
+            "fleet_id or operator_key is not in this gateway's manifest"
+        } else if !is_signed {
+            "the signature does not match operator_key"
+        } else {
+            let summary = command.build_summary(key);
+            return Ok(VerifiedRequest { command, summary });
+        };
+        Err(Refusal::new(RefusalCode::Forbidden, message))
+    }
+}
+
+/// What the mesh has yet to confirm.
+#[derive(Clone, Copy)]
+enum Delivery {
+    Setpoint(SetpointTimes),
+    Order(AcceptedOrder),
+}
+
+#[derive(Clone)]
+pub struct Answer {
+    /// It claims no delivery unless `is_final`.
+    pub acknowledgement: Acknowledgement,
+    pub is_final: bool,
+}
+
+/// An accepted request, whose answer [`FleetView::poll_answer`] completes.
+pub struct PendingAnswer {
+    /// `None` if the answer is final.
+    delivery: Option<Delivery>,
+    accepted_at: Instant,
+    /// As of `accepted_at`.
+    pub answer: Answer,
+}
+
+impl PendingAnswer {
+    pub fn get_timeout(&self) -> Duration {
+        match self.delivery {
+            Some(Delivery::Setpoint(_)) => DELIVERY_TIMEOUT,
+            _ => ORDER_CONFIRMATION_TIMEOUT,
         }
     }
 
-    pub fn get_operator_key(&self) -> SignerKey {
-        match &self.0 {
-            SignedOrder::Stop(stop) => stop.value.operator_key,
-            SignedOrder::Release(release) => release.value.operator_key,
-            SignedOrder::Limit(order) => order.value.operator_key,
-            SignedOrder::LimitRelease(release) => release.value.operator_key,
+    /// Up to 150 setpoints wait at once, and each poll runs on the node's thread.
+    pub fn get_max_poll_period(&self) -> Duration {
+        match self.delivery {
+            Some(Delivery::Setpoint(_)) => Duration::from_millis(100),
+            _ => Duration::from_millis(5),
         }
     }
 }
 
 impl FleetView {
-    /// Gives the setpoint to the node, unless a check refuses it. `SubmissionContext::check_delivery` completes
-    /// the answer.
-    pub fn handle_setpoint_request(
+    /// Gives the command to `node` or `stops`, unless a check refuses it.
+    pub fn handle_request(
         &mut self,
         now: Instant,
         node: &mut Node,
         wall_time: FleetTime,
-        request: VerifiedSetpoint,
-    ) -> Result<(SetpointTimes, Acknowledgement), Refusal> {
-        self.submit_setpoint(
-            now,
-            node,
-            wall_time,
-            request.signed,
-            request.overrides_gateways,
-        )
-        .map_err(|refusal| self.build_submission_context(now).complete_refusal(refusal))
-    }
-
-    /// The node passes the setting on to the other gateways.
-    pub fn handle_setting_request(
-        &mut self,
-        now: Instant,
-        node: &mut Node,
-        wall_time: FleetTime,
-        request: VerifiedSetting,
-    ) -> Result<Acknowledgement, Refusal> {
-        self.synchronize_node(now, node, wall_time);
-        let (context, (_, rank, _)) = (
-            self.build_submission_context(now),
-            request.describe_request(),
-        );
-        let outcome = match request.0 {
-            Setting::Anchor(order) => (context.check_anchor(&order))
-                .map(|()| node.set_anchor(order.mesh_time, order.fleet_time)),
-            Setting::HandBack(order) => context.check_hand_back(&order).and_then(|()| {
-                let message = "a later manual setpoint has taken control";
-                (node.hand_back_control(rank).then_some(()))
-                    .ok_or_else(|| Refusal::new(RefusalCode::StaleSequence, message))
-            }),
+        stops: &mut StopService,
+        request: VerifiedRequest,
+    ) -> Result<PendingAnswer, Refusal> {
+        let outcome = match request.command {
+            Command::Setpoint {
+                signed,
+                overrides_gateways,
+            } => (self.submit_setpoint(now, node, wall_time, signed, overrides_gateways))
+                .map(|(times, acknowledgement)| (Some(Delivery::Setpoint(times)), acknowledgement)),
+            command => {
+                self.synchronize_node(now, node, wall_time);
+                let acknowledgement = (self.build_submission_context(now))
+                    .build_acknowledgement(request.summary.sequence, self.parameters.gateways);
+                (self.submit_order(now, node, stops, command))
+                    .map(|order| (order.map(Delivery::Order), acknowledgement))
+            }
         };
-        outcome.map_err(|refusal| context.complete_refusal(refusal))?;
-        Ok(context.build_acknowledgement(rank, self.parameters.gateways))
+        let (delivery, mut acknowledgement) = outcome
+            .map_err(|refusal| self.build_submission_context(now).complete_refusal(refusal))?;
+        if let Some(Delivery::Order(_)) = delivery {
+            self.set_stops(now, stops.get_summary());
+        }
+        let is_final = match delivery {
+            Some(Delivery::Setpoint(_)) => !acknowledgement.holds_command,
+            other => other.is_none(),
+        };
+        acknowledgement.holds_command &= is_final;
+        Ok(PendingAnswer {
+            delivery: delivery.filter(|_| !is_final),
+            accepted_at: now,
+            answer: Answer {
+                acknowledgement,
+                is_final,
+            },
+        })
     }
 
-    /// Adds the order to `service`, unless a check refuses it. `SubmissionContext::check_order_delivery` completes
-    /// the answer.
-    pub fn handle_order_request(
-        &mut self,
+    /// Returns `None` for a setting, which only the gateways keep, and their announcements put into effect.
+    fn submit_order(
+        &self,
+        now: Instant,
+        node: &mut Node,
+        stops: &mut StopService,
+        command: Command,
+    ) -> Result<Option<AcceptedOrder>, Refusal> {
+        let context = self.build_submission_context(now);
+        let order = match command {
+            Command::Setpoint { .. } => unreachable!("a setpoint is no order"),
+            Command::Anchor(order) => {
+                context.check_anchor(&order)?;
+                node.set_anchor(order.mesh_time, order.fleet_time);
+                return Ok(None);
+            }
+            Command::HandBack(order) => {
+                context.check_hand_back(&order)?;
+                if !node.hand_back_control(order.sequence) {
+                    let message = "a later manual setpoint has taken control";
+                    return Err(Refusal::new(RefusalCode::StaleSequence, message));
+                }
+                return Ok(None);
+            }
+            Command::Stop(stop) => {
+                context.check_stop(&stop.value)?;
+                AcceptedOrder::Stop(stops.submit_stop(now, context.time, stop))
+            }
+            Command::Release(release) if release.value.stop_ids.is_empty() => {
+                AcceptedOrder::EmptyRelease
+            }
+            Command::Release(release) => {
+                context.check_release(&release.value)?;
+                AcceptedOrder::Release(stops.submit_release(now, release))
+            }
+            Command::Limit(order) => {
+                context.check_limit(&order.value)?;
+                AcceptedOrder::Limit(stops.submit_limit(now, context.time, order))
+            }
+            Command::LimitRelease(release) => {
+                AcceptedOrder::LimitRelease(stops.submit_limit_release(now, release))
+            }
+        };
+        Ok(Some(order))
+    }
+
+    /// The answer is final once its delivery is decided, or its timeout has passed.
+    pub fn poll_answer(
+        &self,
         now: Instant,
         node: &Node,
-        wall_time: FleetTime,
-        service: &mut StopService,
-        request: VerifiedOrder,
-    ) -> Result<(AcceptedOrder, Acknowledgement), Refusal> {
-        self.synchronize_node(now, node, wall_time);
-        let (context, sequence) = (self.build_submission_context(now), request.get_sequence());
-        let outcome = match request.0 {
-            SignedOrder::Stop(stop) => (context.check_stop(&stop.value))
-                .map(|()| AcceptedOrder::Stop(service.submit_stop(now, context.time, stop))),
-            SignedOrder::Release(release) if release.value.stop_ids.is_empty() => {
-                Ok(AcceptedOrder::EmptyRelease)
+        stops: &StopService,
+        pending: &PendingAnswer,
+    ) -> Answer {
+        let context = self.build_submission_context(now);
+        let is_late = now - pending.accepted_at >= pending.get_timeout();
+        let mut acknowledgement = pending.answer.acknowledgement.clone();
+        let is_decided = match pending.delivery {
+            None => true,
+            Some(Delivery::Setpoint(times)) => {
+                let is_delivered = context.check_delivery(node, times, pending.accepted_at);
+                acknowledgement.holds_command = !is_late && is_delivered == Some(true);
+                is_delivered.is_some()
             }
-            SignedOrder::Release(release) => (context.check_release(&release.value))
-                .map(|()| AcceptedOrder::Release(service.submit_release(now, release))),
-            SignedOrder::Limit(order) => (context.check_limit(&order.value))
-                .map(|()| AcceptedOrder::Limit(service.submit_limit(now, context.time, order))),
-            SignedOrder::LimitRelease(release) => Ok(AcceptedOrder::LimitRelease(
-                service.submit_limit_release(now, release),
-            )),
+            Some(Delivery::Order(order)) => {
+                let error = context.check_order_delivery(stops, order).err();
+                acknowledgement.holds_command = error.is_none();
+                acknowledgement.unconfirmed_reason = error.as_ref().map(ToString::to_string);
+                error.as_ref().is_none_or(UnconfirmedOrder::is_final)
+            }
         };
-        let order = outcome.map_err(|refusal| context.complete_refusal(refusal))?;
-        let acknowledgement = context.build_acknowledgement(sequence, self.parameters.gateways);
-        self.set_stops(now, service.get_summary());
-        Ok((order, acknowledgement))
+        Answer {
+            acknowledgement,
+            is_final: is_decided || is_late,
+        }
     }
 }

@@ -4,9 +4,10 @@
 use super::executor::{ReplySender, Request, SentRequest};
 use crate::Simulation;
 use crate::clock::NEVER;
-use crate::host::requests::{PendingAnswer, ProcessState};
+use crate::host::requests::ProcessState;
 use nexbridge_api::Acknowledgement;
 use nexbridge_client::ClientError;
+use nexbridge_gateway::view::PendingAnswer;
 use nexbridge_types::{Instant, NodeId};
 use std::time::Duration;
 

@@ -5,14 +5,11 @@ use crate::clock::TimeBase;
 use crate::command_services::CommandServices;
 use crate::process::{Process, Role};
 use anyhow::{Context, Result};
-use nexbridge_api::{Acknowledgement, AnchorRequest, Refusal};
-use nexbridge_commands::{AcceptedOrder, UnconfirmedOrder};
-use nexbridge_gateway::view::{
-    DELIVERY_TIMEOUT, FleetView, ORDER_CONFIRMATION_TIMEOUT, VerifiedOrder, VerifiedSetpoint,
-    VerifiedSetting,
-};
+use nexbridge_api::{Acknowledgement, AnchorRequest, OperatorRequest, Refusal};
+use nexbridge_commands::StopService;
+use nexbridge_gateway::view::{FleetView, PendingAnswer, VerifiedRequest};
 use nexbridge_protocol::Node;
-use nexbridge_types::{Instant, Manifest, Power, SecretKey, SetpointTimes};
+use nexbridge_types::{Instant, Manifest, Power, SecretKey};
 use std::sync::Arc;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,24 +17,6 @@ pub enum ProcessState {
     Dead,
     Paused,
     Running,
-}
-
-enum AcceptedCommand {
-    Setpoint(SetpointTimes),
-    Setting,
-    Order(AcceptedOrder),
-}
-
-/// A request whose answer waits for the mesh.
-pub struct PendingAnswer {
-    command: AcceptedCommand,
-    /// On the process's clock.
-    accepted_at: Instant,
-    acknowledgement: Acknowledgement,
-}
-
-fn parse_json<T: serde::de::DeserializeOwned>(body: &[u8]) -> T {
-    serde_json::from_slice(body).expect("the client sends valid JSON")
 }
 
 impl Process {
@@ -85,11 +64,15 @@ impl Host {
     pub fn submit_anchor(&mut self, (now, time_base): (Instant, TimeBase), request: AnchorRequest) {
         let wall_time = self.clock.read(now, time_base).wall_time;
         let process = self.wake_process(now);
+        let body = serde_json::to_vec(&request).expect("a request is valid JSON");
         if let Role::Gateway(gateway, _) = &mut process.role
-            && let Ok(order) = VerifiedSetting::from_anchor(request, gateway.view.get_parameters())
+            && let parameters = gateway.view.get_parameters()
+            && let Ok(request) = VerifiedRequest::parse(AnchorRequest::PATH, &body, parameters)
         {
             let (now, node) = (process.clock.read(now), &mut process.event_loop.node);
-            drop((gateway.view).handle_setting_request(now, node, wall_time, order));
+            // The process may have no command services, and an anchor needs none.
+            let stops = &mut StopService::new(parameters, Default::default(), None);
+            drop((gateway.view).handle_request(now, node, wall_time, stops, request));
         }
     }
 
@@ -113,35 +96,8 @@ impl Host {
         let process = self.wake_process(now);
         let now = process.clock.read(now);
         let (view, node, services) = process.split_gateway();
-        let (command, acknowledgement) = if path == "v1/setpoints" {
-            let request = VerifiedSetpoint::new(parse_json(body), view.get_parameters())?;
-            let (times, acknowledgement) =
-                view.handle_setpoint_request(now, node, wall_time, request)?;
-            (AcceptedCommand::Setpoint(times), acknowledgement)
-        } else if path == "v1/hand-back" {
-            let request = VerifiedSetting::from_hand_back(parse_json(body), view.get_parameters())?;
-            (
-                AcceptedCommand::Setting,
-                view.handle_setting_request(now, node, wall_time, request)?,
-            )
-        } else {
-            let request = match path {
-                "v1/stop" => VerifiedOrder::from_stop(parse_json(body), view.get_parameters())?,
-                "v1/limits" => VerifiedOrder::from_limit(parse_json(body), view.get_parameters())?,
-                "v1/limits/release" => {
-                    VerifiedOrder::from_limit_release(parse_json(body), view.get_parameters())?
-                }
-                _ => VerifiedOrder::from_release(parse_json(body), view.get_parameters())?,
-            };
-            let (order, acknowledgement) =
-                view.handle_order_request(now, node, wall_time, &mut services.stop, request)?;
-            (AcceptedCommand::Order(order), acknowledgement)
-        };
-        Ok(PendingAnswer {
-            command,
-            accepted_at: now,
-            acknowledgement,
-        })
+        let request = VerifiedRequest::parse(path, body, view.get_parameters())?;
+        view.handle_request(now, node, wall_time, &mut services.stop, request)
     }
 
     /// # Panics
@@ -154,30 +110,8 @@ impl Host {
         let process = self.process.as_mut().expect("the process is running");
         let now = process.clock.read(now);
         let (view, node, services) = process.split_gateway();
-        let elapsed = now - pending.accepted_at;
-        let mut acknowledgement = pending.acknowledgement.clone();
-        let context = view.build_submission_context(now);
-        match pending.command {
-            AcceptedCommand::Setpoint(times) => {
-                acknowledgement.holds_command &= elapsed < DELIVERY_TIMEOUT
-                    && context.check_delivery(node, times, pending.accepted_at)?;
-            }
-            AcceptedCommand::Setting => {}
-            AcceptedCommand::Order(order) => {
-                let outcome = context.check_order_delivery(&services.stop, order);
-                if !outcome
-                    .as_ref()
-                    .err()
-                    .is_none_or(UnconfirmedOrder::is_final)
-                    && elapsed < ORDER_CONFIRMATION_TIMEOUT
-                {
-                    return None;
-                }
-                acknowledgement.holds_command = outcome.is_ok();
-                acknowledgement.unconfirmed_reason = outcome.err().map(|error| error.to_string());
-            }
-        }
-        Some(acknowledgement)
+        let answer = view.poll_answer(now, node, &services.stop, pending);
+        answer.is_final.then_some(answer.acknowledgement)
     }
 
     /// Does what the disk and a gateway's other threads do with the command services after a pass.

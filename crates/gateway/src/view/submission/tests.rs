@@ -1,6 +1,7 @@
 use super::*;
+use crate::view::VerifiedRequest;
 use crate::view::tests::build_stops;
-use crate::view::{VerifiedOrder, VerifiedSetting};
+use nexbridge_api::{AnchorRequest, HandBackRequest, OperatorRequest, StopRequest};
 use nexbridge_commands::{
     AnchorOrder, HandBack, MAX_STOP_COUNT, OrderId, Release, StopOrder, StopService,
 };
@@ -20,6 +21,7 @@ const NOW: Instant = Instant(10_000_000);
 struct Gateway {
     view: FleetView,
     node: Node,
+    stops: StopService,
     now: Instant,
 }
 
@@ -51,6 +53,7 @@ impl Gateway {
         node.handle_clock_reading(NOW, reading);
         view.synchronize_node(NOW, &node, FLEET_TIME);
         Self {
+            stops: StopService::new(&view.parameters, Default::default(), Some(OPERATOR_SECRET)),
             view,
             node,
             now: NOW,
@@ -98,19 +101,25 @@ impl Gateway {
             fleet_time,
             operator_key: parameters.operator_keys[0],
         };
-        let order = VerifiedSetting::from_anchor(
-            (&Signed::new(order, &OPERATOR_SECRET)).into(),
-            &parameters,
-        );
-        let outcome = (self.view).handle_setting_request(
-            self.now,
-            &mut self.node,
-            FLEET_TIME,
-            order.unwrap(),
-        );
+        let outcome = self.submit_order::<AnchorRequest>(order);
         self.node.handle_timeout(self.now);
         self.view.synchronize_node(self.now, &self.node, FLEET_TIME);
-        outcome.err().map(|refusal| refusal.code)
+        outcome.err()
+    }
+
+    fn submit_order<R: OperatorRequest>(&mut self, order: R::Order) -> Result<(), RefusalCode> {
+        let body = serde_json::to_vec(&R::from(&Signed::new(order, &OPERATOR_SECRET))).unwrap();
+        let outcome =
+            VerifiedRequest::parse(R::PATH, &body, &self.view.parameters).and_then(|request| {
+                (self.view).handle_request(
+                    self.now,
+                    &mut self.node,
+                    FLEET_TIME,
+                    &mut self.stops,
+                    request,
+                )
+            });
+        outcome.map(drop).map_err(|refusal| refusal.code)
     }
 }
 
@@ -290,22 +299,12 @@ fn manual_setpoint_locks_out_remote_ones_until_a_later_hand_back() {
             operator_key,
             ..
         } = gateway.build_setpoint(age_ms);
-        let signed = Signed::new(
-            HandBack {
-                fleet_id,
-                sequence,
-                operator_key,
-            },
-            &OPERATOR_SECRET,
-        );
-        let setting =
-            VerifiedSetting::from_hand_back((&signed).into(), &gateway.view.parameters).unwrap();
-        let outcome =
-            (gateway.view).handle_setting_request(NOW, &mut gateway.node, FLEET_TIME, setting);
-        assert_eq!(
-            outcome.err().map(|refusal| refusal.code),
-            expected_hand_back
-        );
+        let outcome = gateway.submit_order::<HandBackRequest>(HandBack {
+            fleet_id,
+            sequence,
+            operator_key,
+        });
+        assert_eq!(outcome.err(), expected_hand_back);
         assert_eq!(
             gateway.find_refusal(&build_remote(&gateway, 0)),
             expected_setpoint
@@ -376,9 +375,8 @@ fn copy_of_a_setpoint_that_has_just_expired_is_acknowledged_like_the_first() {
 
 #[test]
 fn gateway_takes_a_stop_from_any_clock_until_it_holds_the_most_that_a_release_can_name() {
-    let Gateway { mut view, node, .. } = Gateway::start(MeshTime::PROVISIONAL_ERA);
-    let parameters = view.parameters.clone();
-    let mut service = StopService::new(&parameters, Default::default(), Some(OPERATOR_SECRET));
+    let mut gateway = Gateway::start(MeshTime::PROVISIONAL_ERA);
+    let parameters = gateway.view.parameters.clone();
     let mut submit_stop = |sequence, issued_at_ms, is_stopped| {
         let stop = StopOrder {
             fleet_id: parameters.fleet_id,
@@ -387,11 +385,7 @@ fn gateway_takes_a_stop_from_any_clock_until_it_holds_the_most_that_a_release_ca
             issued_at: FleetTime(issued_at_ms),
             operator_key: parameters.operator_keys[0],
         };
-        let request = (&Signed::new(stop, &OPERATOR_SECRET)).into();
-        let order =
-            VerifiedOrder::from_stop(request, &parameters).map_err(|refusal| refusal.code)?;
-        let outcome = view.handle_order_request(NOW, &node, FLEET_TIME, &mut service, order);
-        outcome.map(drop).map_err(|refusal| refusal.code)
+        gateway.submit_order::<StopRequest>(stop)
     };
     assert_eq!(
         submit_stop(1, FLEET_TIME.0, false),
