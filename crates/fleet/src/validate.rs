@@ -23,9 +23,8 @@ pub(crate) fn update_totals(parameters: &mut FleetParameters, members: &[Member]
     parameters.gateways = members.iter().map(|member| member.id).collect();
     let gateways = members.iter().filter(|member| member.id.is_gateway());
     parameters.gateway_keys = gateways.clone().map(|member| member.keys.signing).collect();
-    let has_inlets = parameters.inlets.site_spacing > 0;
-    let reachable = gateways.filter(|member| has_inlets && member.address.is_some());
-    parameters.inlets.gateways = reachable.cloned().collect();
+    let reachable = gateways.filter(|member| member.address.is_some());
+    parameters.gateway_members = reachable.cloned().collect();
     parameters.site_count = members
         .iter()
         .filter(|member| !member.id.is_gateway())
@@ -81,6 +80,9 @@ pub fn validate_manifest(manifest: &Manifest) -> Result<()> {
     update_totals(&mut expected, &manifest.members, &manifest.links);
     if is_version_1(&manifest.parameters) {
         expected.gateway_keys.clear();
+    }
+    if manifest.parameters.gateway_members.is_empty() {
+        expected.gateway_members.clear();
     }
     ensure!(
         expected == manifest.parameters,

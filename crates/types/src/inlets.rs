@@ -10,22 +10,17 @@ use std::collections::BTreeSet;
 pub struct Inlets {
     /// One site in this many is an inlet. Zero in a fleet without inlets.
     pub site_spacing: u32,
-    /// The gateways that have an address. Empty in a fleet without inlets.
-    pub gateways: Vec<Member>,
 }
 
 /// Returns the gateway of `site`, if that is an inlet or an entry site that would otherwise be one.
 fn select_gateway(parameters: &FleetParameters, site: NodeId) -> Option<&Member> {
-    let Inlets {
-        site_spacing,
-        gateways,
-    } = &parameters.inlets;
-    if gateways.is_empty() || site.is_gateway() {
+    let (site_spacing, gateways) = (parameters.inlets.site_spacing, &parameters.gateway_members);
+    if site_spacing == 0 || site.is_gateway() {
         return None;
     }
     let hash = blake3::hash(&[&parameters.fleet_id[..], &site.0.to_le_bytes()].concat());
     let draw = u64::from_le_bytes(*hash.as_bytes().first_chunk()?);
-    let index = draw.checked_rem(u64::from(*site_spacing) * gateways.len() as u64)?;
+    let index = draw.checked_rem(u64::from(site_spacing) * gateways.len() as u64)?;
     gateways.get(index as usize)
 }
 

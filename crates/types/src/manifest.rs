@@ -70,6 +70,8 @@ pub struct FleetParameters {
     /// It only rises. A node whose release does not support it is *outdated*.
     pub protocol_level: Level,
     pub inlets: Inlets,
+    /// The gateways that have an address. Empty in a revision that release 0.3.0 or an earlier one has signed.
+    pub gateway_members: Vec<Member>,
 }
 
 pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 500;
@@ -116,12 +118,25 @@ pub struct WeightChange {
     pub previous_weight_kwh: u64,
 }
 
+/// The IP versions with which a node can send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum IpVersions {
+    Ipv4,
+    Ipv6,
+    Both,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub id: NodeId,
     pub keys: PublicKeys,
     /// The UDP address at which peers reach the node, or `None` if it only connects outward.
     pub address: Option<SocketAddr>,
+    /// It had the IP address of `address` when the entry was signed. Peers follow its records of that IP version.
+    pub host_name: Option<Box<str>>,
+    /// `None` is the version of `address`, or without one, that of most members' addresses.
+    pub ip_versions: Option<IpVersions>,
     /// All zero for a gateway.
     pub nameplate: Nameplate,
     /// The maxima over the earlier revisions, unless they equal `nameplate`.
@@ -143,6 +158,8 @@ impl Member {
             id,
             keys,
             address,
+            host_name: None,
+            ip_versions: None,
             nameplate,
             earlier_nameplate: None,
             is_retiring: false,

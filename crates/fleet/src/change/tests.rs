@@ -146,7 +146,6 @@ fn update_length_does_not_depend_on_the_site_count() {
             .len()
     };
     assert!(measure_length(2_000) < measure_length(200) + 32);
-    // The parameters of a fleet with inlets list the gateways.
     assert!(measure_length(10_000) < measure_length(2_500) + 32);
 }
 

@@ -117,18 +117,17 @@ pub fn build_ring_manifest(site_count: u32, gateway_count: u8) -> Manifest {
         max_charge: SITE_RATING,
         max_discharge: SITE_RATING,
     };
-    let members = ids.iter().enumerate().map(|(index, &id)| Member {
-        id,
-        keys: build_secret(index).derive_public_keys(),
-        address: Some(SocketAddr::from(([127, 0, 0, 1], 1000 + index as u16))),
-        nameplate: if id.is_gateway() {
-            Nameplate::default()
-        } else {
-            nameplate
-        },
-        is_retiring: false,
-        earlier_nameplate: None,
-        weight_changes: Vec::new(),
+    let members = ids.iter().enumerate().map(|(index, &id)| {
+        Member::new(
+            id,
+            build_secret(index).derive_public_keys(),
+            Some(SocketAddr::from(([127, 0, 0, 1], 1000 + index as u16))),
+            if id.is_gateway() {
+                Nameplate::default()
+            } else {
+                nameplate
+            },
+        )
     });
     let mut links: Vec<_> = (1..site_count)
         .map(|id| (NodeId(id - 1), NodeId(id)))

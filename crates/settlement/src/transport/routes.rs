@@ -82,7 +82,7 @@ impl Routes {
             .map(|member| build_entry(member.id))
             .collect();
         self.inlet_gateway = manifest.find_inlet_gateway().map(|gateway| gateway.id);
-        self.has_inlets = !manifest.parameters.inlets.gateways.is_empty();
+        self.has_inlets = manifest.parameters.inlets.site_spacing > 0;
         self.max_distance = 2 * compute_standby_distance(&manifest.parameters);
         self.is_changed = true;
     }

@@ -8,10 +8,8 @@ use nexbridge_types::inlets::Inlets;
 fn start_fleet(seed: u64) -> Fleet {
     let mut fleet = Fleet::new(seed);
     fleet.revise_manifest(|manifest| {
-        manifest.parameters.inlets = Inlets {
-            site_spacing: 1,
-            gateways: manifest.members[SITE_COUNT as usize..].to_vec(),
-        }
+        manifest.parameters.inlets = Inlets { site_spacing: 1 };
+        manifest.parameters.gateway_members = manifest.members[SITE_COUNT as usize..].to_vec();
     });
     (0..SITE_COUNT).for_each(|id| fleet.wipe_site(NodeId(id)));
     fleet.run_for(2 * INTERVAL_S + 18);
