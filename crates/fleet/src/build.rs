@@ -85,6 +85,7 @@ pub fn build_manifest(
         links,
         former_members: Vec::new(),
         revisions: Vec::new(),
+        zones: Default::default(),
     };
     validate_manifest(&manifest)?;
     Ok(manifest)

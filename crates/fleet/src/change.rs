@@ -7,6 +7,7 @@ use crate::topology::entry_sites::enable_inlets;
 use crate::topology::graph::Graph;
 use crate::topology::list_link_peers;
 use crate::validate::{update_totals, validate_manifest};
+use crate::zoning::{ZoneChange, record_zone_changes};
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_migration::manifest::version_1::is_version_1;
 use nexbridge_types::keys::SignerKey;
@@ -26,6 +27,7 @@ pub enum Change {
     /// Replaces the keys and the address of the member with the same id, and keeps its links.
     Rekey(Member),
     SetRatings(NodeId, Nameplate),
+    SetZones(ZoneChange),
     SetEpochPeriod {
         period_ms: u32,
     },
@@ -122,6 +124,7 @@ impl Change {
                 );
                 current.nameplate = nameplate;
             }
+            Self::SetZones(change) => change.apply_to_manifest(&mut new)?,
             &Self::SetEpochPeriod { period_ms } => {
                 ensure!(
                     old.parameters.epoch_period_ms != period_ms,
@@ -175,6 +178,7 @@ impl Change {
             "the manifest has version 1; run `nexbridge fleet upgrade` first"
         );
         record_member_changes(old, &mut new);
+        record_zone_changes(old, &mut new);
         enable_inlets(&mut new.parameters.inlets, new.members.len());
         update_totals(&mut new.parameters, &new.members, &new.links);
         validate_manifest(&new).context("the change would make the manifest invalid")?;

@@ -3,8 +3,10 @@
 use crate::build::{FleetSettings, build_manifest};
 use crate::directory::FleetDirectory;
 use crate::launch::NodeLaunch;
+use crate::zoning::ZoneChange;
 use anyhow::{Result, ensure};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
+use nexbridge_types::zone::Zoning;
 use nexbridge_types::{Manifest, Member, Nameplate, NodeId, SecretKey, Signed};
 use rayon::prelude::*;
 use std::net::SocketAddr;
@@ -16,6 +18,7 @@ pub struct FleetSpecification {
     pub sites: Vec<(NodeId, Nameplate)>,
     /// Links between sites. Gateway links are added.
     pub links: Vec<(NodeId, NodeId)>,
+    pub zoning: Zoning,
     pub gateway_count: u8,
     pub settings: FleetSettings,
     /// Derives every key, so that each host can create its share of one fleet without file
@@ -74,13 +77,14 @@ impl FleetSpecification {
             })
             .unzip();
         let (authority, operator) = (derive_key("authority"), derive_key("operator"));
-        let manifest = build_manifest(
+        let mut manifest = build_manifest(
             members,
             &self.links,
             authority.derive_public_keys().signing,
             vec![operator.derive_public_keys().signing],
             self.settings,
         )?;
+        ZoneChange::from(self.zoning.clone()).apply_to_manifest(&mut manifest)?;
         Ok(GeneratedFleet {
             manifest,
             authority,

@@ -161,6 +161,7 @@ impl SimulatedFleet {
             links,
             gateway_count: self.gateway_count,
             settings: self.settings,
+            zoning: Default::default(),
             key_seed: None,
         };
         let mut fleet = specification.generate_fleet(|id| Some(placements[&id].1))?;

@@ -19,6 +19,7 @@ mod test_fleet;
 pub mod topology;
 pub mod update;
 pub mod validate;
+pub mod zoning;
 
 pub use authority::read_current_manifest;
 pub use build::{DEFAULT_GATEWAY_COUNT, FleetSettings, build_manifest};

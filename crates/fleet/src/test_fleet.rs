@@ -48,6 +48,7 @@ pub fn build_specification(site_count: u32, links: Option<Vec<Link>>) -> FleetSp
         links: links.unwrap_or_else(|| generate_mesh(MeshKind::Random, &ids, 1)),
         gateway_count: 3,
         settings: FleetSettings::new(FleetTime(0)),
+        zoning: Default::default(),
         key_seed: Some(1),
     }
 }

@@ -43,6 +43,7 @@ pub(crate) fn update_totals(parameters: &mut FleetParameters, members: &[Member]
 
 pub fn validate_manifest(manifest: &Manifest) -> Result<()> {
     validate_members(&manifest.members)?;
+    crate::zoning::validate_zones(manifest)?;
     validate_parameters(&manifest.parameters)?;
     let mut owners = HashMap::with_capacity(manifest.members.len());
     for member in &manifest.members {

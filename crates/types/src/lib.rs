@@ -16,6 +16,7 @@ pub mod signed;
 pub mod stop;
 pub mod time;
 pub mod units;
+pub mod zone;
 
 pub use battery::{BatteryReading, Nameplate, OffsetCharge};
 pub use encoded::Encoded;

@@ -3,6 +3,7 @@
 use crate::inlets::Inlets;
 use crate::keys::SignerKey;
 use crate::signed::Signable;
+use crate::zone::{ZoneMembership, ZoneTree};
 use crate::{
     Energy, FleetTime, GatewaySet, Level, Nameplate, NodeId, Power, PublicKeys, SUPPORTED_LEVELS,
 };
@@ -72,6 +73,8 @@ pub struct FleetParameters {
     pub inlets: Inlets,
     /// The gateways that have an address. Empty in a revision that release 0.3.0 or an earlier one has signed.
     pub gateway_members: Vec<Member>,
+    /// Whether the manifest has any zone.
+    pub has_zones: bool,
 }
 
 pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 500;
@@ -145,6 +148,7 @@ pub struct Member {
     pub is_retiring: bool,
     /// Oldest first.
     pub weight_changes: Vec<WeightChange>,
+    pub zone: ZoneMembership,
 }
 
 impl Member {
@@ -164,6 +168,7 @@ impl Member {
             earlier_nameplate: None,
             is_retiring: false,
             weight_changes: Vec::new(),
+            zone: ZoneMembership::default(),
         }
     }
 
@@ -246,6 +251,7 @@ pub struct Manifest {
     pub former_members: Vec<FormerMember>,
     /// Consecutive, and oldest first. The first revision and those of format versions 1 and 2 have none.
     pub revisions: Vec<RevisionRecord>,
+    pub zones: ZoneTree,
 }
 
 /// One node's excerpt of the manifest. Its size does not depend on the size of the fleet.

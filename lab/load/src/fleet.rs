@@ -71,6 +71,7 @@ impl Fleet {
                 settlement_interval_s: arguments.interval,
                 ..FleetSettings::new(read_wall_clock(None))
             },
+            zoning: Default::default(),
             key_seed: Some(rand::random()),
         };
         let site_ids = specification.sites.iter().map(|(id, _)| *id);

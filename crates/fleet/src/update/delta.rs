@@ -3,6 +3,7 @@
 use crate::topology::list_link_peers;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::{FormerMember, RevisionRecord};
+use nexbridge_types::zone::{Zone, ZoneId};
 use nexbridge_types::{FleetParameters, Manifest, Member, NodeId, NodeManifest};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -22,6 +23,8 @@ pub struct ManifestUpdate {
     /// A node that was installed later learns only here of a key that no update has listed. Empty in an
     /// update of format version 1 or 2.
     pub removed_operator_keys: Vec<SignerKey>,
+    /// New and changed zones. `None` removes one.
+    pub zones: Vec<(ZoneId, Option<Zone>)>,
 }
 
 impl ManifestUpdate {
@@ -51,6 +54,11 @@ impl ManifestUpdate {
             removed_links: subtract_links(old, new),
             added_links,
             record: new.revisions.get(old.revisions.len()).copied(),
+            zones: BTreeSet::from_iter(old.zones.keys().chain(new.zones.keys()))
+                .into_iter()
+                .filter(|id| old.zones.get(id) != new.zones.get(id))
+                .map(|id| (*id, new.zones.get(id).copied()))
+                .collect(),
             removed_operator_keys: (old.parameters.operator_keys.iter().copied())
                 .filter(|key| !new.parameters.operator_keys.contains(key))
                 .collect(),
@@ -98,6 +106,12 @@ impl ManifestUpdate {
             manifest.links.extend(&self.added_links);
             manifest.links.sort();
             manifest.links.dedup();
+        }
+        for &(id, zone) in &self.zones {
+            match zone {
+                Some(zone) => manifest.zones.insert(id, zone),
+                None => manifest.zones.remove(&id),
+            };
         }
         manifest.revisions.extend(self.record);
         manifest.parameters = self.parameters.clone();

@@ -77,6 +77,7 @@ impl Books {
                 settlement_interval_s: 3600,
                 ..FleetSettings::new(ORIGIN)
             },
+            zoning: Default::default(),
             key_seed: Some(1),
         };
         // No socket is ever opened.

@@ -121,6 +121,7 @@ impl From<Manifest> for current::Manifest {
             links: old.links,
             former_members: old.former_members.into_iter().map(convert_former).collect(),
             revisions: Vec::new(),
+            zones: Default::default(),
         }
     }
 }

@@ -163,6 +163,7 @@ pub fn build_ring_manifest(site_count: u32, gateway_count: u8) -> Manifest {
         links,
         former_members: Vec::new(),
         revisions: Vec::new(),
+        zones: Default::default(),
     }
 }
 

@@ -121,6 +121,7 @@ impl Fleet {
                 links,
                 former_members: Vec::new(),
                 revisions: Vec::new(),
+                zones: Default::default(),
             },
             secrets,
             pools: BTreeMap::new(),

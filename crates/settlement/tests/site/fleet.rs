@@ -156,6 +156,7 @@ impl Fleet {
             members,
             former_members: Vec::new(),
             revisions: Vec::new(),
+            zones: Default::default(),
         };
         Self {
             rng,

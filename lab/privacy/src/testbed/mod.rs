@@ -102,6 +102,7 @@ impl<A: Adversary> Testbed<A> {
                 finish,
                 ..FleetSettings::new(FleetTime(WALL_ORIGIN_MS + 5_000))
             },
+            zoning: Default::default(),
             key_seed: Some(seed),
         };
         let mut indexes = 0..;

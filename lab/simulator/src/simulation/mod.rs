@@ -132,6 +132,7 @@ impl<'a> Simulation<'a> {
                 epoch_period_ms: settings.epoch_period_ms,
                 ..FleetSettings::new(WALL_ORIGIN)
             },
+            zoning: Default::default(),
             key_seed: Some(rng.random()),
         };
         let mut host_indexes = 0..;
