@@ -226,3 +226,8 @@ On a quiet machine of 32 cores, alternately, three times each. A run of 4,000 si
 | 2,048 sites: start-up (s) | 7.5, 8.5, 7.0 | 6.5, 6.9, 5.9 |
 | Slowest response (s); runs that pass | 0.16; 3 | 0.16; 3 |
 | CPU of the median site (%) | 0.200 to 0.203 | 0.210 to 0.222 |
+
+## 100,000 sites
+
+**Question.** What breaks first at 100,000 real sites? One machine cannot answer that: on 24 busy cores, the load rig's emulator dropped a sixth of its datagrams,
+and under a third of the sites saved. The smallest cluster that leaves the sites' hosts idle time has 65 sites per core: 192 machines of 8 cores, and one for each gateway.
