@@ -6,7 +6,7 @@ Power was read from the battery simulator. A reboot was a kill and another boot 
 
 ## Findings
 
-The first five are [known issues](../docs/known-issues.md), and the first three have expected failures.
+The first four and the missing alarm have since been [fixed](mesh-time.md#after-the-review).
 
 | Trigger | Result | Cause |
 |---|---|---|

@@ -65,10 +65,21 @@ I expected the code to shrink by 1,500 lines, and it grew. The count covers the 
 the station's ordering. The guesses were short. What replaces them has parts that the estimate omitted: the conversion for clients that sign fleet times,
 the provisional era, the vote with its alarms, two new commands, and the lock.
 
+## After the review
+
+| [Finding](mesh-time-review.md) | Rejected | Chosen |
+|---|---|---|
+| An empty gateway vouched for the highest rank | Entry sites store the rank, which is a write to flash per setpoint. Or all gateways must return, which would also cover an old disk, but one slow boot would interrupt every hold | A gateway stores the last era in which a majority with such a record confirmed its rank. Until then a hold of an earlier era is `unavailable`, and its client keeps renewing. A new command never waits |
+| A hold in fleet time returned after a step back | Remember the superseded sequences, which a restart loses | The anchor states the highest time before its step. Below it, only a command that is signed within 0.1 s of its sequence is new. The same value raises the missing alarm |
+| One clock anchored the fleet | | It takes two, or a synchronized gateway. One gateway without a time service, beside sites without real-time clocks, now needs `fleet set-time` after a blackout |
+| `set-time` ended a limit with `--for` | An end in mesh time, which has no meaning in the next era | The duration counts from the later of two clocks, so one right clock suffices, and an error only lengthens it |
+
+The second rule cannot tell a renewal from a new command if its client was silent since before the step, and then signs within 0.1 s after the fleet time passes its sequence again.
+
 ## Costs
 
 - Gateways whose clocks were all wrong were outvoted after a blackout. Now settlement waits for the operator, unless a time service tells the two cases apart.
-  If no site's clock has a vote, the gateways' decide alone, as before, also if there is only one.
+  If no site's clock has a vote, the gateways' decide alone. A single one must be synchronized.
 - After a blackout, a gateway without a majority takes no release and no ordinary setpoint, and its sites book nothing. Before, most sites were enough.
   An era of its own would outrank the later commands of a majority that is only cut off.
 - A line that no gateway had accepted before a blackout is refused afterward, and a new era takes one announcement more.
@@ -78,7 +89,6 @@ the provisional era, the vote with its alarms, two new commands, and the lock.
 
 - The settlement log does not record the anchor. The command log has `set_time`, and the events have each step.
 - The initiator could start the announcement that begins an era at once, instead of a period later.
-- A gateway with an empty disk counts toward the majority that vouches for the highest stored rank.
-- After a step back, only the command's output says that no interval ends. No alarm does.
+- A gateway with an old disk counts toward the majority that vouches for the highest stored rank.
 - `status --events` sorts by fleet time, so after a step back the new events precede the old ones.
 - No host with a synchronized clock was available, so only the protocol's tests have covered that flag.

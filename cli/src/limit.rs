@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use nexbridge_api::quantity::{format_quantity, format_time, parse_power, parse_time};
 use nexbridge_api::{ActiveLimit, LimitId, LimitState, LimitTerms, Status};
 use nexbridge_client::{LimitClient, LimitSigner, Receipt, select_replaced_limits};
+use nexbridge_node::read_wall_clock;
 use nexbridge_types::limit::{Limit, LimitKind};
 use nexbridge_types::{FleetTime, Power};
 use nexbridged::gateway::{OperatorArguments, parse_hold};
@@ -59,13 +60,19 @@ fn parse_fleet_time(text: &str) -> Result<FleetTime> {
 }
 
 impl Arguments {
-    fn build_limit(&self, power: Power, statuses: &[Status]) -> Result<Limit> {
+    fn build_limit(
+        &self,
+        power: Power,
+        statuses: &[Status],
+        wall_time: FleetTime,
+    ) -> Result<Limit> {
         let mut ends_at = self.until;
         if let Some(duration) = self.duration {
             let dated = statuses.iter().filter(|status| status.clocks.is_anchored);
-            let now = dated.map(|status| FleetTime(status.fleet_time_ms)).max();
-            let start = (self.from.or(now))
-                .context("--for needs the fleet time, which no gateway has; use --until")?;
+            // Either clock may be wrong, and `fleet set-time` may correct the fleet's. The later one never ends it early.
+            let now =
+                (dated.map(|status| FleetTime(status.fleet_time_ms))).fold(wall_time, Ord::max);
+            let start = self.from.unwrap_or(now);
             ends_at = Some(FleetTime(start.0 + duration.as_millis() as u64));
         }
         if let Some((start, end)) = self.from.zip(ends_at) {
@@ -98,7 +105,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let statuses = client.fetch_statuses()?;
     let limit = (arguments
         .circulating
-        .map(|power| arguments.build_limit(power, &statuses)))
+        .map(|power| arguments.build_limit(power, &statuses, read_wall_clock(None))))
     .transpose()?;
     let replaced = select_replaced_limits(&statuses, limit.as_ref());
     let is_done = match limit {
@@ -193,4 +200,35 @@ pub fn describe_terms(terms: &LimitTerms) -> String {
         text.extend(time_ms.map(|time_ms| format!(" {word} {}", format_time(time_ms))));
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::Parser;
+
+    #[derive(Parser)]
+    struct Command {
+        #[command(flatten)]
+        arguments: Arguments,
+    }
+
+    #[test]
+    fn duration_counts_from_the_later_of_the_fleet_time_and_the_wall_clock() {
+        let words = ["limit", "fleet", "--circulating", "1MW", "--for", "90s"];
+        let arguments = Command::parse_from(words).arguments;
+        for (fleet_time_ms, is_anchored, expected_end_ms) in [
+            (1_000, true, 95_000),
+            (9_000, true, 99_000),
+            (9_000, false, 95_000),
+        ] {
+            let mut status = Status {
+                fleet_time_ms,
+                ..Status::default()
+            };
+            status.clocks.is_anchored = is_anchored;
+            let limit = arguments.build_limit(Power(1), &[status], FleetTime(5_000));
+            assert_eq!(limit.unwrap().ends_at, Some(FleetTime(expected_end_ms)));
+        }
+    }
 }

@@ -1,12 +1,12 @@
 //! The newest signed setpoint, and its flooding to the neighbors.
 
-use crate::ranks::{ControlChange, Ranks, is_rank_ahead};
+use crate::ranks::{CommandState, ControlChange, Ranks, is_rank_ahead};
 use crate::wire::frame::Frame;
 use crate::wire::setpoint::{CompactSetpoint, SetpointId};
 use nexbridge_types::setpoint::{MAX_SETPOINT_LIFETIME_MS, MAX_SETPOINT_POWER};
 use nexbridge_types::signed::{Signable, is_valid_signature};
 use nexbridge_types::{
-    FleetParameters, GatewaySet, Instant, MeshTime, Power, Setpoint, SetpointTimes, Signed,
+    FleetParameters, GatewaySet, Instant, MeshTime, NodeId, Power, Setpoint, SetpointTimes, Signed,
     StopState,
 };
 use std::time::Duration;
@@ -23,6 +23,10 @@ pub enum SetpointError {
     ManualControl,
     #[error("a newer setpoint has superseded it")]
     Stale,
+    #[error(
+        "it was given before a blackout, and too few gateways have returned with their data to show that it is the newest"
+    )]
+    UnverifiedRank,
     #[error(
         "the setpoint has no mesh times that a gateway vouches for, or they are ahead of this node's"
     )]
@@ -141,11 +145,17 @@ impl Flood {
     }
 
     /// For a gateway that holds the command. What it has taken while it was cut off has superseded nothing.
-    pub fn confirm_newest_rank(&mut self) {
-        self.ranks
-            .confirm_rank(self.get_newest_rank(), self.get_time());
-        self.ranks
-            .merge_control(self.get_control(), self.get_time());
+    /// A setpoint that was issued in this era has a rank of this era, or one that a gateway has verified.
+    pub fn confirm_newest_rank(&mut self, id: NodeId, voters: GatewaySet) {
+        let issue_era = (self.newest.as_ref()).map(|held| held.id.times.issued_at.get_era());
+        let era = self.get_time().map(MeshTime::get_era);
+        let state = CommandState {
+            confirmed_rank: self.get_newest_rank(),
+            control: self.get_control(),
+            verified_era: (issue_era.filter(|_| issue_era == era))
+                .unwrap_or(self.ranks.state.verified_era),
+        };
+        self.ranks.merge_state(id, state, voters, self.get_time());
     }
 
     /// For a gateway. A manual setpoint counts while it is the newest, and for good once it is confirmed.

@@ -1,6 +1,6 @@
 //! The lower bounds of a setpoint's rank, and who has control. Both outlast the setpoint that has changed them and its key.
 
-use nexbridge_types::MeshTime;
+use nexbridge_types::{GatewaySet, MeshTime, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// Honest clocks of one era differ by less. A rank that is further ahead is of an era that the node does not follow.
@@ -13,6 +13,8 @@ pub struct CommandState {
     /// The highest rank of a setpoint that a gateway has held while it held the command.
     pub confirmed_rank: u64,
     pub control: ControlChange,
+    /// The last era in which `confirmed_rank` was known to cover all earlier eras. It is 0 after the loss of the disk.
+    pub verified_era: u64,
 }
 
 /// A manual setpoint or a hand-back. The one with the highest rank decides.
@@ -35,6 +37,9 @@ pub struct Ranks {
     next_floor: u64,
     /// As the newest announcement of a gateway states it.
     pub is_manual_announced: bool,
+    /// The gateways with a verified state that this one has merged in `witness_era`.
+    witnesses: GatewaySet,
+    witness_era: u64,
 }
 
 impl Ranks {
@@ -65,6 +70,37 @@ impl Ranks {
             .filter(|rank| !is_rank_ahead(*rank, time))
             .max()
             .unwrap_or(0);
+    }
+
+    /// Merges the state of `gateway`, which may be this one. Any two majorities of `voters` share a gateway, so the
+    /// states of a majority contain the highest confirmed rank, unless a gateway has lost its state.
+    pub fn merge_state(
+        &mut self,
+        gateway: NodeId,
+        state: CommandState,
+        voters: GatewaySet,
+        time: Option<MeshTime>,
+    ) {
+        self.confirm_rank(state.confirmed_rank, time);
+        self.merge_control(state.control, time);
+        let Some(era) = (time.filter(|time| time.is_established())).map(MeshTime::get_era) else {
+            return;
+        };
+        if std::mem::replace(&mut self.witness_era, era) != era {
+            self.witnesses = GatewaySet::default();
+        }
+        if state.verified_era != 0 {
+            self.witnesses.0 |= GatewaySet::from_iter([gateway]).0;
+        }
+        if state.verified_era == era || self.witnesses.is_majority_of(voters) {
+            self.state.verified_era = era;
+        }
+    }
+
+    /// Whether `rank` is of an earlier era than `time`, in which this gateway may have missed a higher one.
+    pub fn is_unverified(&self, rank: u64, time: MeshTime) -> bool {
+        let (given_at, era) = (MeshTime::from_rank(rank), time.get_era());
+        given_at.is_established() && given_at.get_era() < era && self.state.verified_era != era
     }
 
     pub fn merge_control(&mut self, change: ControlChange, time: Option<MeshTime>) {

@@ -1,5 +1,6 @@
 //! A gateway's reading of the mesh time and the fleet time, and what its status says about them.
 
+use nexbridge_api::quantity::format_time;
 use nexbridge_api::{Alarm, ClockStatus, Severity, Status};
 use nexbridge_protocol::{Node, StatedTime};
 use nexbridge_types::{FleetTime, Instant, MeshTime};
@@ -91,21 +92,33 @@ impl ViewClock {
                 "Settlement waits for the time, because {reason}; correct the clocks, or {ADVICE}"
             )
         } else {
-            let errors_ms = [
-                ("The", self.status.agreed_error_ms),
-                ("The sites'", self.status.site_error_ms),
-                ("The gateways'", self.status.gateway_error_ms),
-            ];
-            let (owner, error) = errors_ms.into_iter().find_map(|(owner, error_ms)| {
-                let is_large =
-                    self.status.is_anchored && error_ms?.unsigned_abs() > MAX_SILENT_ERROR_MS;
-                is_large.then_some((owner, describe_lead(error_ms?)))
-            })?;
-            format!("{owner} clocks are {error} the fleet time; correct them, or {ADVICE}")
+            (self.describe_wrong_clocks()).or_else(|| self.describe_step_back(now))?
         };
         Some(Alarm {
             severity: Severity::Warning,
             message,
+        })
+    }
+
+    fn describe_wrong_clocks(&self) -> Option<String> {
+        let errors_ms = [
+            ("The", self.status.agreed_error_ms),
+            ("The sites'", self.status.site_error_ms),
+            ("The gateways'", self.status.gateway_error_ms),
+        ];
+        errors_ms.into_iter().find_map(|(owner, error_ms)| {
+            let error = describe_lead(error_ms?);
+            (self.status.is_anchored && error_ms?.unsigned_abs() > MAX_SILENT_ERROR_MS).then(|| {
+                format!("{owner} clocks are {error} the fleet time; correct them, or {ADVICE}")
+            })
+        })
+    }
+
+    fn describe_step_back(&self, now: Instant) -> Option<String> {
+        let end_ms = self.stated?.utc.repeated_until.0;
+        (end_ms > self.get_fleet_time(now).0 + MAX_SILENT_ERROR_MS).then(|| {
+            let end = format_time(end_ms);
+            format!("The fleet time has stepped back, so no settlement interval ends before {end}")
         })
     }
 

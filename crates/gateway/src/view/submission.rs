@@ -45,6 +45,7 @@ impl FleetView {
             node.submit_setpoint(now, signed).map_err(|error| {
                 let code = match error {
                     SetpointError::ManualControl => RefusalCode::ManualControl,
+                    SetpointError::UnverifiedRank => RefusalCode::Unavailable,
                     SetpointError::OutOfRange => RefusalCode::InvalidRequest,
                     // It has passed `check_setpoint`, so the newer one renews the same command.
                     SetpointError::Stale | SetpointError::InvalidTimes => RefusalCode::StaleTime,

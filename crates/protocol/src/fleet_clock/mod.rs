@@ -57,7 +57,10 @@ impl StatedTime {
         if self.time.0.abs_diff(time.0) <= MIN_STEP_MS {
             return self.utc;
         }
-        UtcOffset::new(time, self.to_fleet_time(), self.utc.anchor_version)
+        UtcOffset {
+            lag_ms: time.0.saturating_sub(self.to_fleet_time().0),
+            ..self.utc
+        }
     }
 }
 

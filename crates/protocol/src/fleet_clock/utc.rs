@@ -15,6 +15,9 @@ pub struct UtcOffset {
     pub lag_ms: u64,
     /// The mesh time of the anchor's decision, and 0 for an estimate. The highest one prevails.
     pub anchor_version: u64,
+    /// The highest fleet time before a step back, and else 0. No interval ends before it.
+    #[serde(default)]
+    pub repeated_until: FleetTime,
 }
 
 impl UtcOffset {
@@ -22,6 +25,7 @@ impl UtcOffset {
         Self {
             lag_ms: time.0.saturating_sub(fleet_time.0),
             anchor_version,
+            repeated_until: FleetTime::default(),
         }
     }
 
@@ -50,10 +54,12 @@ pub struct ClockVote {
 }
 
 impl ClockVote {
-    /// Each clock comes with whether it is a gateway's. Synchronized clocks exclude the others, but one site's does not.
+    /// Each clock comes with whether it is a gateway's. Synchronized clocks exclude the others. No clock decides alone,
+    /// except a gateway's that is synchronized.
     fn new(mut clocks: Vec<(WallClock, bool)>) -> Self {
         let is_sufficient = |clocks: &[(WallClock, bool)]| {
-            clocks.len() >= 2 || clocks.iter().any(|(_, is_gateway)| *is_gateway)
+            clocks.len() >= 2
+                || (clocks.iter()).any(|(clock, is_gateway)| *is_gateway && clock.is_synchronized)
         };
         clocks.sort_by_key(|(clock, _)| clock.time);
         let mut synchronized = clocks.clone();
@@ -110,7 +116,14 @@ impl FleetClock {
             UtcOffset::new(time, fleet_time, time.0),
         );
         if anchor.lag_ms != newest.lag_ms || !newest.is_anchored() {
+            let replaced_time = StatedTime { time, utc: newest }.to_anchored_time();
+            let reached_time = replaced_time.unwrap_or_default().max(newest.repeated_until);
             self.proposed_utc = UtcOffset {
+                repeated_until: if reached_time > fleet_time {
+                    reached_time
+                } else {
+                    FleetTime::default()
+                },
                 anchor_version: time.0.max(newest.anchor_version.saturating_add(1)),
                 ..anchor
             };
@@ -190,7 +203,8 @@ mod tests {
         assert_eq!(find_agreed_s(&[90, 90, 90], &[10; 8]), None);
         assert_eq!(find_agreed_s(&[90, 90, 90], &[10]), None);
         assert_eq!(find_agreed_s(&[10], &[10, 20, 30]), None);
-        assert_eq!(find_agreed_s(&[10], &[]), Some(10));
+        assert_eq!(find_agreed_s(&[10, 10], &[]), Some(10));
+        assert_eq!(find_agreed_s(&[10], &[]), None);
         assert_eq!(find_agreed_s(&[], &[10]), None);
         assert_eq!(find_agreed_s(&[], &[]), None);
     }

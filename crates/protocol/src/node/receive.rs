@@ -172,8 +172,8 @@ impl Node {
             Frame::Diffusion(frame) => self.rounds.ratio.handle_diffusion_frame(link_index, frame),
             Frame::CommandState(state) if peer.is_gateway() => {
                 let flood = &mut self.command.flood;
-                (flood.ranks).confirm_rank(state.confirmed_rank, flood.get_time());
-                flood.ranks.merge_control(state.control, flood.get_time());
+                let voters = self.manifest.parameters.gateways;
+                (flood.ranks).merge_state(peer, state, voters, flood.get_time());
             }
             Frame::TimeHint(_) | Frame::CommandState(_) => {}
             Frame::Unknown(frame) => {

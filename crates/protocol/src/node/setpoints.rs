@@ -8,6 +8,8 @@ use nexbridge_types::{GatewaySet, Instant, MeshTime, Power, Setpoint, SetpointTi
 
 /// A sequence in fleet time that exceeds that of the same command by less than this renews it.
 const MAX_RENEWAL_STEP: u64 = MeshTime::RANKS_PER_MS / 2;
+/// A client signs a new command at most this long after the time in its sequence.
+const MAX_SIGNING_DELAY_MS: u64 = 100;
 
 impl Node {
     /// The newest setpoint that the node has seen, expired or not.
@@ -71,9 +73,19 @@ impl Node {
             (step < MAX_RENEWAL_STEP && held.setpoint.value.has_same_command(setpoint))
                 .then(|| held.times.rank.saturating_add(step))
         });
-        let lag = MeshTime(self.get_stated_time(now)?.utc.lag_ms);
+        let utc = self.get_stated_time(now)?.utc;
+        let lag = MeshTime(utc.lag_ms);
+        // A fleet time that occurs twice ranks only a command that is given now. Any other may be of the first pass.
+        let given_ms = MeshTime::from_rank(sequence).0;
+        let is_ambiguous = given_ms < utc.repeated_until.0
+            && given_ms.saturating_add(MAX_SIGNING_DELAY_MS) < issued_at_ms;
+        let converted_rank = if is_ambiguous {
+            0
+        } else {
+            sequence.saturating_add(lag.to_rank())
+        };
         Some(SetpointTimes {
-            rank: renewed_rank.unwrap_or(sequence.saturating_add(lag.to_rank())),
+            rank: renewed_rank.unwrap_or(converted_rank),
             issued_at: MeshTime(issued_at_ms.saturating_add(lag.0)),
         })
     }
@@ -97,7 +109,14 @@ impl Node {
         {
             compact.add_conversion(times, index, secret);
         }
-        let outcome = (self.command.flood).accept(now, signed, &compact, &self.manifest.parameters);
+        let flood = &mut self.command.flood;
+        let is_unverified = (compact.get_id().zip(flood.get_time()))
+            .is_some_and(|(id, time)| flood.ranks.is_unverified(id.times.rank, time));
+        let outcome = if is_unverified {
+            Err(SetpointError::UnverifiedRank)
+        } else {
+            flood.accept(now, signed, &compact, &self.manifest.parameters)
+        };
         match outcome {
             Ok(()) => self.handle_new_setpoint(now),
             Err(_) => self.counters.rejected_setpoints += 1,
@@ -126,7 +145,8 @@ impl Node {
             && lease.has_quorum
             && now < lease.get_end()
         {
-            self.command.flood.confirm_newest_rank();
+            let (id, voters) = (self.manifest.member.id, self.manifest.parameters.gateways);
+            self.command.flood.confirm_newest_rank(id, voters);
         }
     }
 

@@ -30,6 +30,7 @@ fn build_stated_time(fleet_time: FleetTime) -> StatedTime {
         utc: UtcOffset {
             lag_ms,
             anchor_version: 1,
+            ..UtcOffset::default()
         },
     }
 }

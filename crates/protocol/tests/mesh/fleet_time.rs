@@ -1,7 +1,8 @@
 //! The mesh time and the fleet time across restarts, reboots and merges, with wrong wall clocks.
 
-use crate::network::{Network, WALL_ORIGIN_MS, build_ring_manifest};
-use nexbridge_types::{FleetTime, MeshTime, NodeId};
+use crate::network::{Network, OPERATOR, WALL_ORIGIN_MS, build_ring_manifest};
+use nexbridge_protocol::SetpointError;
+use nexbridge_types::{FleetTime, MeshTime, NodeId, Signed};
 use std::ops::Range;
 
 const DAY_MS: i64 = 86_400_000;
@@ -270,10 +271,14 @@ fn saved_clock_of_release_0_3_0_continues_as_the_first_anchor() {
 
 #[test]
 fn wall_clocks_that_a_blackout_has_reset_do_not_vote() {
-    let mut network = start_ring(6, 1);
-    set_wall_offsets(&mut network, 0..6, -DAY_MS);
-    reboot_hosts(&mut network, 0..7);
-    assert_error(&mut network, 6, 0..7, 0);
+    for (gateway_count, is_synchronized) in [(3, false), (1, true)] {
+        let mut network = start_ring(6, gateway_count);
+        let host_count = 6 + usize::from(gateway_count);
+        network.machines[6].is_synchronized = is_synchronized;
+        set_wall_offsets(&mut network, 0..6, -DAY_MS);
+        reboot_hosts(&mut network, 0..host_count);
+        assert_error(&mut network, 6, 0..host_count, 0);
+    }
 }
 
 #[test]
@@ -482,9 +487,7 @@ fn most_machines_that_reboot_with_equally_wrong_clocks_do_not_move_a_running_sit
     assert_error(&mut network, 30, 5..6, 0);
 }
 
-/// A known issue: a clock that has gone back has no vote, so the gateway's clock is the whole majority.
 #[test]
-#[should_panic(expected = "has an error of Some(")]
 fn only_gateway_does_not_anchor_alone_beside_sites_whose_clocks_have_gone_back() {
     let mut network = start_ring(6, 1);
     set_wall_offsets(&mut network, 0..6, -15_000);
@@ -500,14 +503,13 @@ fn only_gateway_does_not_anchor_alone_beside_sites_whose_clocks_have_gone_back()
     }
 }
 
-/// A known issue: only gateways store the highest rank, and one with an empty disk counts toward their majority.
-#[test]
-#[should_panic(expected = "total power is")]
-fn superseded_hold_does_not_return_after_a_blackout_with_an_empty_gateway_disk() {
+/// g2 misses the command that supersedes its hold. After a blackout g1 stays down, and g0 has lost that command.
+fn check_superseded_hold_after_a_blackout(is_disk_empty: bool) {
     let mut network = start_ring(6, 3);
     let hold_rank = get_mesh_time(&network, 8).to_rank();
     network.submit_setpoint(8, network.build_setpoint(hold_rank, 600_000, 10_000));
     network.run_for(2.0);
+    let old_state = network.hosts[6].node.get_command_state();
     network.partition(&[8]);
     network.run_for(4.0);
     let newer_rank = get_mesh_time(&network, 6).to_rank();
@@ -519,13 +521,41 @@ fn superseded_hold_does_not_return_after_a_blackout_with_an_empty_gateway_disk()
         [newer_rank, hold_rank]
     );
 
-    network.machines[6].saved_clock = None;
+    network.machines[6].saved_clock.take_if(|_| is_disk_empty);
     reboot_hosts(&mut network, 0..9);
+    if !is_disk_empty {
+        network.hosts[6].node.restore_command_state(old_state);
+    }
     network.hosts[7].is_paused = true;
-    network.hosts[8].node.restore_command_state(states[1]);
+    for (index, state) in [7, 8].into_iter().zip(states) {
+        network.hosts[index].node.restore_command_state(state);
+    }
     network.blocked.clear();
     network.run_for(10.0);
-    network.submit_setpoint(8, network.build_setpoint(hold_rank, 600_000, 10_000));
+    let renewal = Signed::new(
+        network.build_setpoint(hold_rank, 600_000, 10_000),
+        &OPERATOR,
+    );
+    let outcome = network.hosts[8].node.submit_setpoint(network.now, renewal);
     network.run_for(2.0);
     network.assert_power(0..6, 0);
+    assert_eq!(outcome, Err(SetpointError::UnverifiedRank));
+
+    network.hosts[7].is_paused = false;
+    network.run_for(5.0);
+    network.submit_setpoint(6, network.build_setpoint(newer_rank, -600_000, 10_000));
+    network.run_for(2.0);
+    network.assert_power(0..6, -600_000);
+}
+
+#[test]
+fn superseded_hold_does_not_return_after_a_blackout_with_an_empty_gateway_disk() {
+    check_superseded_hold_after_a_blackout(true);
+}
+
+/// A known issue: only gateways store the highest rank, and nothing shows that a disk is old.
+#[test]
+#[should_panic(expected = "total power is")]
+fn superseded_hold_does_not_return_after_a_blackout_with_an_old_gateway_disk() {
+    check_superseded_hold_after_a_blackout(false);
 }

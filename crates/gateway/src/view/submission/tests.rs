@@ -180,15 +180,17 @@ fn later_command_wins_whichever_arrives_first_and_only_it_is_renewed() {
 fn only_the_newest_command_of_an_earlier_era_goes_on() {
     let stored_rank = MeshTime::from_era(ERA - 1).to_rank() + 5_000;
     let era_start_rank = MeshTime::from_era(ERA).to_rank();
-    for (sequence, is_accepted) in [
-        (stored_rank - 1, false),
-        (stored_rank, true),
-        (era_start_rank - 1, false),
-        (era_start_rank, true),
+    for (sequence, verified_era, is_accepted) in [
+        (stored_rank - 1, ERA, false),
+        (stored_rank, ERA, true),
+        (stored_rank, ERA - 1, false),
+        (era_start_rank - 1, ERA, false),
+        (era_start_rank, ERA - 1, true),
     ] {
         let mut gateway = Gateway::start(ERA);
         gateway.node.restore_command_state(CommandState {
             confirmed_rank: stored_rank,
+            verified_era,
             ..Default::default()
         });
         let setpoint = Setpoint {
@@ -245,9 +247,20 @@ fn hold_in_fleet_time_outlasts_a_new_anchor_and_outranks_no_later_command() {
     }
 }
 
-/// A known issue: the gateway converts the old `sequence` with the new anchor, which raises its rank by the step.
 #[test]
-#[should_panic(expected = "the superseded hold is accepted")]
+fn step_back_raises_an_alarm_until_the_fleet_time_has_caught_up() {
+    let mut gateway = Gateway::start(ERA);
+    gateway.handle_round(0b111, 0);
+    let fleet_time = FleetTime(FLEET_TIME.0 - 60_000);
+    assert_eq!(gateway.set_fleet_time(0, fleet_time), None);
+    let outcomes = [0, 50, 60].map(|elapsed_s| {
+        let status = (gateway.view).build_status(NOW + Duration::from_secs(elapsed_s));
+        (status.alarms.iter()).any(|alarm| alarm.message.contains("no settlement interval ends"))
+    });
+    assert_eq!(outcomes, [true, true, false]);
+}
+
+#[test]
 fn superseded_hold_in_fleet_time_stays_refused_after_a_step_back() {
     let mut gateway = Gateway::start(ERA);
     gateway.handle_round(0b111, 0);
@@ -269,6 +282,14 @@ fn superseded_hold_in_fleet_time_stays_refused_after_a_step_back() {
         gateway.find_refusal(&renewal).is_some(),
         "the superseded hold is accepted"
     );
+
+    gateway.now += Duration::from_secs(1);
+    let time_ms = fleet_time.0 + 1_000;
+    let new_hold = build_setpoint(time_ms * 1000, time_ms);
+    assert_eq!(gateway.find_refusal(&new_hold), None);
+    gateway.now += Duration::from_secs(3);
+    let renewal = build_setpoint(time_ms * 1000 + 1, time_ms + 3_000);
+    assert_eq!(gateway.find_refusal(&renewal), None);
 }
 
 #[test]
