@@ -252,6 +252,13 @@ fn step_back_raises_an_alarm_until_the_fleet_time_has_caught_up() {
     let mut gateway = Gateway::start(ERA);
     gateway.handle_round(0b111, 0);
     let fleet_time = FleetTime(FLEET_TIME.0 - 60_000);
+    let corrected_reading = ClockReading {
+        wall_time: fleet_time,
+        boot_id: 1,
+        uptime_ms: 0,
+        is_synchronized: false,
+    };
+    gateway.node.handle_clock_reading(NOW, corrected_reading);
     assert_eq!(gateway.set_fleet_time(0, fleet_time), None);
     let outcomes = [0, 50, 60].map(|elapsed_s| {
         let status = (gateway.view).build_status(NOW + Duration::from_secs(elapsed_s));
