@@ -1,7 +1,7 @@
 //! An entry site with the production node, which takes part in dispatch.
 
 use crate::inlet::Floods;
-use crate::relay::{RelayService, receive_datagram};
+use crate::relay::RelayService;
 use anyhow::Result;
 use nexbridge_node::{read_clock, read_wall_clock};
 use nexbridge_protocol::{ClockReading, MAX_DATAGRAM_LENGTH, Node};
@@ -10,12 +10,14 @@ use nexbridge_types::{
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use std::io;
-use std::net::UdpSocket;
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 const CLOCK_READING_PERIOD: Duration = Duration::from_secs(1);
+/// A socket rejects a timeout of zero.
+const MIN_READ_TIMEOUT: Duration = Duration::from_micros(100);
 
 struct EntryService {
     relay: RelayService,
@@ -69,6 +71,21 @@ fn run_node(mut node: Node, mut service: EntryService, socket: &UdpSocket) -> io
             // The node counts a dropped datagram.
             _ = node.handle_datagram(read_clock(), source, &buffer[..length]);
         }
+    }
+}
+
+/// Returns `None` at `deadline`.
+fn receive_datagram(
+    socket: &UdpSocket,
+    deadline: Instant,
+    buffer: &mut [u8],
+) -> io::Result<Option<(usize, SocketAddr)>> {
+    socket.set_read_timeout(Some((deadline - read_clock()).max(MIN_READ_TIMEOUT)))?;
+    match socket.recv_from(buffer) {
+        Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
     }
 }
 

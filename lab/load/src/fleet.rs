@@ -2,7 +2,7 @@
 
 use crate::Arguments;
 use crate::entry_site::spawn_entry_site;
-use crate::inlet::spawn_inlet;
+use crate::inlet::{Inlet, spawn_inlet_thread};
 use crate::relay::RelayService;
 use crate::report::{GatewayUsage, Save};
 use crate::virtual_site::VirtualSite;
@@ -12,7 +12,7 @@ use nexbridge_client::{ClientOptions, GatewayClient};
 use nexbridge_fleet::generate::GeneratedFleet;
 use nexbridge_fleet::{
     FleetDirectory, FleetSettings, FleetSpecification, NodeLaunch, NodeSettings, ProcessSet, Role,
-    build_node_command, create_fleet_directory,
+    build_node_command, create_fleet_directory, raise_file_limit,
 };
 use nexbridge_node::read_wall_clock;
 use nexbridge_runner::emulator::{Emulator, LinkModel};
@@ -28,7 +28,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 
-const EMULATOR_THREAD_COUNT: usize = 2;
+/// The emulator and the inlets each get a thread for this many cores, and at least two. The gateways need the rest.
+const CORES_PER_THREAD: usize = 4;
+/// Besides the inlets' sockets.
+const RESERVED_FILE_COUNT: usize = 1_024;
 
 /// Applies the same conditions to every link.
 struct UniformLinks(NetworkModel, SmallRng);
@@ -77,7 +80,8 @@ impl Fleet {
         let site_ids = specification.sites.iter().map(|(id, _)| *id);
         let gateway_ids = (0..settings.gateway_count).map(NodeId::from_gateway_index);
         let node_ids = Vec::from_iter(site_ids.chain(gateway_ids));
-        let models = (0..EMULATOR_THREAD_COUNT).map(|_| {
+        let thread_count = (std::thread::available_parallelism()?.get() / CORES_PER_THREAD).max(2);
+        let models = (0..thread_count).map(|_| {
             let model = NetworkModel::new(&settings, &[], rand::random());
             UniformLinks(model, SmallRng::from_os_rng())
         });
@@ -112,7 +116,10 @@ impl Fleet {
 
         let (save_sender, save_receiver) = channel();
         let floods = Arc::default();
-        for (manifest, mut sites) in build_relays(&generated) {
+        let relays = build_relays(&generated);
+        raise_file_limit((relays.len() + RESERVED_FILE_COUNT) as u64)?;
+        let mut inlets_by_thread: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (manifest, mut sites) in relays {
             if arguments.age.is_some() {
                 sites.iter_mut().for_each(VirtualSite::skip_clearings);
             }
@@ -120,12 +127,21 @@ impl Fleet {
             let secret = &generated.secrets[get_index(id)];
             let listen: SocketAddr = get_listen_address(id);
             let service = RelayService::new(&manifest, sites, save_sender.clone());
-            let socket = UdpSocket::bind(listen)?;
             if manifest.find_inlet_gateway().is_some() {
-                spawn_inlet((&manifest, secret), socket, service, Arc::clone(&floods));
+                let neighbor_ids = manifest.neighbors.iter().map(|member| member.id);
+                let thread_index = neighbor_ids.fold(id, NodeId::min).0 as usize % thread_count;
+                let inlet = Inlet::new((&manifest, secret), listen, service)?;
+                inlets_by_thread
+                    .entry(thread_index)
+                    .or_default()
+                    .push(inlet);
             } else {
+                let socket = UdpSocket::bind(listen)?;
                 spawn_entry_site((manifest, secret), socket, service, Arc::clone(&floods))?;
             }
+        }
+        for inlets in inlets_by_thread.into_values() {
+            spawn_inlet_thread(inlets, Arc::clone(&floods))?;
         }
         let fleet = Self {
             schedule: Schedule::new(&generated.manifest.parameters),
@@ -198,6 +214,29 @@ fn list_entry_indexes(manifest: &Manifest, excerpts: &[NodeManifest]) -> Vec<Vec
     gateways.map(list_indexes).collect()
 }
 
+/// Splits `inlet_indexes` into sorted groups with at least one inlet of each gateway.
+fn group_inlets(excerpts: &[NodeManifest], inlet_indexes: &[usize]) -> Vec<Vec<usize>> {
+    let mut indexes_by_gateway: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for &index in inlet_indexes {
+        let gateway_id = excerpts[index]
+            .find_inlet_gateway()
+            .map(|gateway| gateway.id);
+        indexes_by_gateway
+            .entry(gateway_id)
+            .or_default()
+            .push(index);
+    }
+    let group_count = indexes_by_gateway.values().map(Vec::len).min().unwrap_or(0);
+    let mut groups = vec![Vec::new(); group_count];
+    for indexes in indexes_by_gateway.into_values() {
+        for (rank, index) in indexes.into_iter().enumerate() {
+            groups[rank % group_count].push(index);
+        }
+    }
+    groups.iter_mut().for_each(|group| group.sort_unstable());
+    groups
+}
+
 /// Returns the manifest of each entry site and inlet, with the sites that it relays for. Only a fleet without inlets uses the former.
 fn build_relays(fleet: &GeneratedFleet) -> Vec<(NodeManifest, Vec<VirtualSite>)> {
     let manifest = &fleet.manifest;
@@ -220,8 +259,17 @@ fn build_relays(fleet: &GeneratedFleet) -> Vec<(NodeManifest, Vec<VirtualSite>)>
     let inlet_indexes =
         (0..excerpts.len()).filter(|index| excerpts[*index].find_inlet_gateway().is_some());
     let mut relay_indexes = Vec::from_iter(inlet_indexes);
-    for &index in &relay_indexes {
-        relays.insert(index, (excerpts[index].clone(), Vec::new()));
+    for group in group_inlets(&excerpts, &relay_indexes) {
+        for &index in &group {
+            let others = group.iter().filter(|other| **other != index);
+            let excerpt = NodeManifest {
+                neighbors: others
+                    .map(|other| manifest.members[*other].clone())
+                    .collect(),
+                ..excerpts[index].clone()
+            };
+            relays.insert(index, (excerpt, Vec::new()));
+        }
     }
     if relay_indexes.is_empty() {
         relay_indexes.extend(relays.keys());

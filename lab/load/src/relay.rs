@@ -2,15 +2,12 @@
 
 use crate::report::Save;
 use crate::virtual_site::VirtualSite;
-use nexbridge_node::read_clock;
 use nexbridge_settlement::Interval;
 use nexbridge_settlement::transport::{Event, Uplink};
 use nexbridge_types::{
     Channel, Instant, NodeId, NodeManifest, Service, ServiceEvent, ServiceOutput,
 };
 use std::collections::BTreeSet;
-use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
@@ -18,8 +15,6 @@ use std::time::Duration;
 const FIRST_ALIAS: u32 = 1 << 30;
 /// The virtual sites need the fleet time for the gateways' backlog notices.
 const TIME_REPORT_PERIOD: Duration = Duration::from_secs(10);
-/// A socket rejects a timeout of zero.
-const MIN_READ_TIMEOUT: Duration = Duration::from_micros(100);
 
 pub struct RelayService {
     id: NodeId,
@@ -30,21 +25,6 @@ pub struct RelayService {
     is_started: bool,
     next_time_report_at: Instant,
     saves: Sender<Save>,
-}
-
-/// Returns `None` at `deadline`.
-pub fn receive_datagram(
-    socket: &UdpSocket,
-    deadline: Instant,
-    buffer: &mut [u8],
-) -> io::Result<Option<(usize, SocketAddr)>> {
-    socket.set_read_timeout(Some((deadline - read_clock()).max(MIN_READ_TIMEOUT)))?;
-    match socket.recv_from(buffer) {
-        Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
-            Ok(None)
-        }
-        outcome => outcome.map(Some),
-    }
 }
 
 impl RelayService {
@@ -64,6 +44,16 @@ impl RelayService {
 
     pub fn get_newest_interval(&self) -> Option<Interval> {
         self.uplink.get_newest_interval()
+    }
+
+    /// Gives a new header to the sites, whose filing times count from `now`.
+    pub fn handle_uplink_events(&mut self, now: Instant) {
+        while let Some(event) = self.uplink.poll_event() {
+            if let Event::Header(header) = event {
+                (self.sites.iter_mut()).for_each(|site| site.handle_header(now, &header.value));
+                self.poll_all_sites(now);
+            }
+        }
     }
 
     /// Passes the site's requests to the relay.
@@ -107,12 +97,7 @@ impl Service for RelayService {
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
         self.uplink.take_unstored_replicas();
         self.uplink.handle_stored_replicas();
-        while let Some(event) = self.uplink.poll_event() {
-            if let Event::Header(header) = event {
-                (self.sites.iter_mut()).for_each(|site| site.handle_header(now, &header.value));
-                self.poll_all_sites(now);
-            }
-        }
+        self.handle_uplink_events(now);
         while let Some(&(time, index)) = self.timers.first()
             && time <= now
         {
