@@ -199,7 +199,7 @@ fn build_receipt_reply(
 }
 
 /// Returns the newest receipts of `site` in `gaps` that the log has: at most `max_count`, and no more
-/// than a reply holds.
+/// than a reply holds. If the newest are unavailable, it returns older ones.
 fn read_history(
     certifier: &mut Certifier<impl Store>,
     site: NodeId,
@@ -208,18 +208,30 @@ fn read_history(
 ) -> io::Result<Vec<AcknowledgedReceipt>> {
     let mut receipts = Vec::new();
     let mut length = MAX_REPLY_PREFIX_LENGTH;
-    let sequences = gaps.iter().flat_map(|gap| gap.clone().rev());
-    for sequence in sequences.take(MAX_HISTORY_LOOKUP_COUNT) {
-        let row = certifier.store.read_decided_receipt(site, sequence);
+    let mut gaps = gaps.iter().filter(|gap| !gap.is_empty()).cloned();
+    let mut gap = 0..0;
+    // The consecutive unavailable receipts. The step doubles with each, because a segment may have thousands of one site.
+    let mut unavailable_count = 0;
+    for _ in 0..MAX_HISTORY_LOOKUP_COUNT {
+        let mut step = 2_u32.saturating_pow(unavailable_count);
+        if gap.is_empty() {
+            let Some(next_gap) = gaps.next() else { break };
+            (gap, step) = (next_gap, 1);
+        }
+        gap.end = gap.end.saturating_sub(step).max(gap.start);
+        let row = certifier.store.read_decided_receipt(site, gap.end);
         let receipt = match Unavailable::catch(
             row.and_then(|row| read_acknowledged_receipt(certifier, row)),
         )? {
             Some(Some(receipt)) => receipt,
             Some(None) => continue,
-            // An empty reply would say that the log lacks the receipts.
-            None if receipts.is_empty() => return Err(Unavailable.into()),
+            None if receipts.is_empty() => {
+                unavailable_count += 1;
+                continue;
+            }
             None => break,
         };
+        unavailable_count = 0;
         length += encode(&receipt).len();
         if length > MAX_BODY_LENGTH {
             break;
@@ -228,6 +240,10 @@ fn read_history(
         if receipts.len() >= max_count.into() {
             break;
         }
+    }
+    // An empty reply would say that the log lacks the receipts.
+    if unavailable_count > 0 {
+        return Err(Unavailable.into());
     }
     Ok(receipts)
 }

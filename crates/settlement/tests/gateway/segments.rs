@@ -191,3 +191,36 @@ fn start_repairs_the_commands_after_the_snapshot() {
     assert_eq!(fleet.get_status(0).damaged_index, None);
     assert_site_recovers_its_history(&mut fleet, NodeId(0));
 }
+
+#[test]
+fn emptied_site_regains_the_receipts_before_a_segment_that_no_gateway_can_read() {
+    let mut fleet = start_old_fleet(49, 4);
+    let (site, name) = (NodeId(3), list_segments(&mut fleet, 0)[2].0);
+    let mut expected = fleet.sites[&site].saved.clone();
+    expected.retain(|_, saved| saved.acknowledgement.value.period != 2);
+    (0..3).for_each(|index| flip_bit(&mut fleet, index, name, 0));
+    fleet.wipe_site(site);
+    fleet.run_for(INTERVAL_S);
+    let saved = &fleet.sites[&site].saved;
+    let missing = expected.keys().filter(|key| !saved.contains_key(key));
+    assert_eq!(Vec::from_iter(missing), [&0; 0]);
+}
+
+#[test]
+fn rebuilt_log_serves_a_period_without_the_segments_of_the_earlier_ones() {
+    let mut fleet = start_old_fleet(50, 4);
+    let list_sequences = |fleet: &mut Fleet| {
+        let receipts = list_receipts(fleet, 0, 2)?.into_iter();
+        Some(Vec::from_iter(
+            receipts.map(|saved| saved.receipt.value.sequence),
+        ))
+    };
+    let expected = list_sequences(&mut fleet).unwrap();
+    assert_eq!(expected.len(), SITE_COUNT as usize);
+    (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+    fleet.revise_manifest(|manifest| manifest.parameters.log_generation += 1);
+    fleet.run_for(3 * 4 * INTERVAL_S);
+    let files = &mut fleet.get_pool(0).get_store_mut().files;
+    files.retain(|name, _| !matches!(name.kind, FileKind::Segment { period: 0..2, .. }));
+    assert_eq!(list_sequences(&mut fleet), Some(expected));
+}

@@ -98,7 +98,9 @@ impl PendingCheckpoint {
             }
             chain.drop_rows(position.index);
         }
-        let period = state.checkpoint.1;
+        // A period's files may leave for cold storage while later periods are unclosed.
+        let periods = rows.iter().map(|row| row.acknowledgement.period);
+        let period = periods.fold(state.checkpoint.1, Period::max);
         let name = FileName {
             kind: FileKind::Segment { index, period },
             id: compute_short_hash(&identity),
@@ -109,7 +111,7 @@ impl PendingCheckpoint {
             receipt_count: receipt_count as u64,
         };
         state.segments.push(segment);
-        state.checkpoint = (position.index, open_period.max(period));
+        state.checkpoint = (position.index, open_period.max(state.checkpoint.1));
         state.decided_count = 0;
         Self {
             position,
