@@ -100,11 +100,13 @@ impl Links {
     }
 
     pub fn get_connected_gateways(&self) -> GatewaySet {
-        self.up_peers.iter().copied().collect()
+        // Gateways have the highest ids, and a thousand inlets may precede them.
+        let gateways = self.up_peers.range(NodeId::from_gateway_index(0)..);
+        gateways.copied().collect()
     }
 
     pub fn has_gateway_link(&self) -> bool {
-        self.up_peers.iter().any(|peer| peer.is_gateway())
+        self.get_connected_gateways() != GatewaySet::default()
     }
 
     pub fn send_reply(&mut self, peer: NodeId, id: RequestId, reply: &Reply) {
@@ -134,11 +136,7 @@ impl Links {
 
     /// Skips the gateways whose links are down. They ask for what they need.
     pub fn send_to_gateways(&mut self, message: &PeerMessage) {
-        for index in Vec::from_iter(
-            self.up_peers
-                .iter()
-                .filter_map(|peer| peer.get_gateway_index()),
-        ) {
+        for index in self.get_connected_gateways().iterate_indexes() {
             self.send_to_gateway(index, message);
         }
     }
