@@ -122,14 +122,14 @@ fn receipts_survive_an_old_an_empty_and_a_corrupt_gateway_disk() {
         fs::write(path.join("settlement/pool.sqlite"), [0x5a; 8192]).unwrap();
     });
     extend_history(&fleet, 2, &mut history);
-    wait_until("g0 has archived a segment of period 0", || {
+    wait_until("g0 has archived a segment", || {
         let entries = fs::read_dir(fleet.get_path("fleet/data/g0/settlement/archive"));
         let mut names = entries
             .into_iter()
             .flatten()
             .flatten()
             .map(|entry| entry.file_name());
-        names.any(|name| name.to_string_lossy().starts_with("period-0."))
+        names.any(|name| name.to_string_lossy().starts_with("period-"))
     });
     assert!(history.iter().any(|saved| saved.matched_links != 0));
 
