@@ -12,11 +12,11 @@ With three gateways, no run lost or changed a saved record, and none stalled set
 | A gateway that discards an unusable state then fetches the history below the unmounted mount point | `archive-in-use` moves to `settlement.corrupt-TIME/` | Fixed in `51b57b69` |
 | A close that needs a file in cold storage fails with "a majority of the gateways did not answer" | An unavailable receipt is polled like a missing signature | `51b57b69` adds this cause to the message, which names no file |
 | An emptied gateway counts the files in cold storage as missing until they return, so the manual's wait before the next disk does not end | The `.offline` markers were on the lost disk | The manual now says to create them again |
-| After `fleet rebuild-log`, moving period 0 to cold storage makes later periods' closes time out, until the files return | A segment is named after the open period at the previous checkpoint, which is 0 in a new log | Open: `rebuild_mixes_periods_in_a_segment.py`. The manual now warns of it |
-| With one gateway and one damaged segment, an emptied site regained no receipt of the older, intact segments | `read_history` fails if its first receipt is unavailable, and the site asks from the newest to the oldest | Open, without a test |
+| After `fleet rebuild-log`, moving period 0 to cold storage makes later periods' closes time out, until the files return | A segment is named after the open period at the previous checkpoint, which is 0 in a new log | Fixed: it is named after its receipts' latest period |
+| With one gateway and one damaged segment, an emptied site regained no receipt of the older, intact segments | `read_history` fails if its first receipt is unavailable, and the site asks from the newest to the oldest | Fixed: the lookup skips unavailable receipts, in steps that double |
 | The changelog's steps for 0.2.0 had three lines of those for 0.3.0 inside a sentence | An edit matched both sections | Fixed |
 
-The sixth is more general: a segment can hold later periods than its name says. After a migration with periods of 9 s, one was named 1 and the next 9.
+The sixth is more general: a segment could hold later periods than its name said. After a migration with periods of 9 s, one was named 1 and the next 9.
 
 ## What was tried
 

@@ -262,7 +262,8 @@ fn period_in_cold_storage_is_not_fetched_and_is_readable_after_its_return() {
     let (names, _) = archive_segments(&pool);
     let path = pool.get_store().get_archive().get_path(names[0]);
     let cold_path = directory.path().join("cold");
-    fs::write(path.with_file_name("period-0.offline"), "").unwrap();
+    // The intervals are shorter than their deadlines, so the first segment also has receipts of period 1.
+    fs::write(path.with_file_name("period-1.offline"), "").unwrap();
     fs::rename(&path, &cold_path).unwrap();
     drop(pool);
     let mut pool = open_pool(directory.path());
