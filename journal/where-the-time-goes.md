@@ -231,3 +231,25 @@ On a quiet machine of 32 cores, alternately, three times each. A run of 4,000 si
 
 **Question.** What breaks first at 100,000 real sites? One machine cannot answer that: on 24 busy cores, the load rig's emulator dropped a sixth of its datagrams,
 and under a third of the sites saved. The smallest cluster that leaves the sites' hosts idle time has 65 sites per core: 192 machines of 8 cores, and one for each gateway.
+
+One run of `f77484fb`, built without link-time optimization, which costs about 40% more CPU time in the simulator. It lasts 200 s, with a reversal every 3.03 s and intervals of 75 s.
+A tenth of the sites is killed at 106 s, a fifth of the machines is cut off at 131 s, and g0 is killed 9 s into the second settlement. The log's leader was not recorded.
+
+| Times in seconds | `f77484fb` |
+|---|---|
+| Response over all 66 setpoints: p50, p90, slowest. The limit is about 0.1 | 0.60, 1.10, **8.97** |
+| A host's power starts to move: half, 90% and all of the hosts, p50 of the setpoints | 0.14, 0.16, 0.29 |
+| It has made half of its step | 0.21, 0.25, 0.53 |
+| It has made 90% of its step | 0.26, 0.35, 1.71 |
+| Cores until 90% of the hosts are there: programs, kernel, interrupts, disk, stolen, idle (%) | 13, 20, 5, 0, 17, 47 |
+| An epoch's duration: in the idle fleet, median, p90 | 2.0 to 2.7, **3.6, 8.4** |
+| Time outside after the kill and after the partition | 8.2, 4.4 |
+| Save: median, p99, slowest | 16.0, 19.1, 34.1 |
+| Links with a record: first and second interval | 99.05%, 98.6% |
+| Start-up; CPU of the median site | 34; 0.24% |
+| P1 | **Fails** `truthful_status` in 49 of 200 rows, and `lost_share` at 0.3 s after the first setpoint |
+| P3 | **Fails** `saved_in_time` at 9 sites, by up to 4 s |
+
+**The gateways keep up, so the rig had measured itself. The machines mostly wait, and it is the tail.** A host has 0.52% of a reversal and the tolerance is 0.5% of it, so the second slowest of 192 hosts decides
+the response. Twenty had over 30% of their time stolen. One was saturated throughout, and had all late saves and nearly all unmatched links. An epoch waits for the slowest site, so the takeover
+and the status were seconds late, and status omitted up to 250 running sites. The setpoint 0.8 s after the first interval's end was 0.25 s late on all hosts, because every site does that work at once.
