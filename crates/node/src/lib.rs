@@ -14,6 +14,7 @@ mod signals;
 mod socket;
 mod state_file;
 mod stop;
+mod udp;
 
 pub use background::build_background_executor;
 pub use clock::{read_clock, read_wall_clock};
@@ -25,3 +26,4 @@ pub use runtime::{Runtime, RuntimeOptions};
 pub use signals::list_termination_signals;
 pub use state_file::StateFile;
 pub use stop::StopHandle;
+pub use udp::UdpPort;

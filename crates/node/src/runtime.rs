@@ -138,8 +138,8 @@ impl Runtime {
     }
 
     /// Returns a socket on the node's port that receives the datagrams of [`nexbridge_protocol::bulk`] instead of the node.
-    pub fn open_bulk_socket(&self) -> io::Result<mio::net::UdpSocket> {
-        self.socket.open_bulk_socket()
+    pub fn open_bulk_socket(&mut self) -> io::Result<crate::UdpPort> {
+        self.socket.port.split_bulk_port()
     }
 
     pub fn get_sum_history(&self) -> nexbridge_protocol::SumHistory {

@@ -117,7 +117,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         options.secret,
         &options.data_directory,
         manifests.clone(),
-        &runtime,
+        &mut runtime,
     )
     .context("cannot start settlement")?;
     let (storage_requests, storage_queue) = mpsc::sync_channel(STORAGE_QUEUE_LENGTH);

@@ -1,9 +1,8 @@
 //! The thread that runs the links to the other gateways and to the inlets on the bulk socket.
 
 use super::worker::InputQueue;
-use mio::net::UdpSocket;
-use mio::{Events, Interest, Poll, Token, Waker};
-use nexbridge_node::{RuntimeHandle, read_clock};
+use mio::{Events, Poll, Token, Waker};
+use nexbridge_node::{RuntimeHandle, UdpPort, read_clock};
 use nexbridge_protocol::MAX_DATAGRAM_LENGTH;
 use nexbridge_settlement::gateway::PeerLinks;
 use nexbridge_types::{Manifest, ServiceEvent, ServiceOutput};
@@ -61,7 +60,7 @@ pub(super) fn create_link_channel() -> io::Result<(LinkHandle, LinkInputs)> {
 
 pub(super) struct LinkThread {
     pub peer_links: PeerLinks,
-    pub socket: UdpSocket,
+    pub socket: UdpPort,
     pub inputs: LinkInputs,
     pub pool_inputs: InputQueue,
     pub mesh_outputs: Sender<ServiceOutput>,
@@ -72,7 +71,7 @@ impl LinkThread {
     /// Returns only after an error of the poll.
     pub fn run(mut self) -> io::Result<()> {
         let registry = self.inputs.poll.registry();
-        registry.register(&mut self.socket, SOCKET_TOKEN, Interest::READABLE)?;
+        self.socket.register(registry, SOCKET_TOKEN)?;
         let mut events = Events::with_capacity(2);
         loop {
             self.handle_inputs();
@@ -120,18 +119,15 @@ impl LinkThread {
 
     /// Returns whether the socket may have more.
     fn receive_datagrams(&mut self) -> bool {
-        // One spare byte makes an oversized datagram fail as such instead of being truncated.
-        let mut buffer = [0; MAX_DATAGRAM_LENGTH + 1];
-        for _ in 0..MAX_READ_COUNT {
-            match self.socket.recv_from(&mut buffer) {
-                Ok((length, source)) => {
-                    (self.peer_links).handle_datagram(read_clock(), Some(source), &buffer[..length])
-                }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
-                Err(error) => log::debug!("cannot receive a bulk datagram: {error}"),
-            }
-        }
-        true
+        let handle_datagram = |now, source, datagram: &[u8]| {
+            (self.peer_links).handle_datagram(now, Some(source), datagram);
+            true
+        };
+        (self
+            .socket
+            .receive_datagrams(MAX_READ_COUNT, handle_datagram))
+        .inspect_err(|error| log::debug!("cannot receive a bulk datagram: {error}"))
+        .unwrap_or(true)
     }
 
     fn flush_outputs(&mut self) {
@@ -139,7 +135,7 @@ impl LinkThread {
         while let Some(transmit) = self.peer_links.poll_transmit(now, &mut buffer) {
             // It counts as lost. The mesh's socket warns of an unreachable address.
             if let Err(error) =
-                (self.socket).send_to(&buffer[..transmit.length], transmit.destination)
+                (self.socket).send_datagram(now, transmit.destination, &buffer[..transmit.length])
             {
                 log::debug!("cannot send a bulk datagram to {}: {error}", transmit.peer);
             }

@@ -58,7 +58,7 @@ pub(in crate::server) fn start_pool(
     secret: SecretKey,
     data_directory: &Path,
     manifests: ManifestStore,
-    runtime: &Runtime,
+    runtime: &mut Runtime,
 ) -> io::Result<(PoolService, PoolHandle)> {
     let shared = Arc::new(Shared {
         status: Mutex::new(Err("settlement is starting".into())),
