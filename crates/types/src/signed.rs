@@ -4,6 +4,7 @@
 //! that rule gives a signature the same verdict alone and in any batch. See journal/batch-certificates.md.
 
 use crate::keys::{SecretKey, SignerKey};
+use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{Signer, VerifyingKey};
 use ed25519_zebra::{VerificationKeyBytes, batch};
 use rand_chacha::ChaCha20Rng;
@@ -11,6 +12,7 @@ use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::sync::LazyLock;
 
 pub use ed25519_dalek::Signature;
 
@@ -83,12 +85,21 @@ pub struct SignedBytes {
 }
 
 impl SignedBytes {
-    /// Returns `None` if `signer` is no point or has a small order. Anyone could sign for the latter.
+    /// Returns `None` if `signer` has a small order, because anyone could sign for it.
     fn to_batch_item(&self) -> Option<batch::Item> {
-        let key = VerifyingKey::from_bytes(&self.signer.0).ok()?;
         let key_bytes = VerificationKeyBytes::from(self.signer.0);
-        (!key.is_weak()).then(|| (key_bytes, self.signature, &self.bytes).into())
+        (!has_small_order(&self.signer)).then(|| (key_bytes, self.signature, &self.bytes).into())
     }
+}
+
+/// The verification decompresses `key` itself, so this does it only for an encoding that may be of small order.
+fn has_small_order(key: &SignerKey) -> bool {
+    static TORSION_ENCODINGS: LazyLock<[[u8; 32]; 8]> =
+        LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+    // These bytes omit the sign of x, and are equal for y = p - 1 and its unreduced successors.
+    let is_similar = |encoding: &[u8; 32]| encoding[1..31] == key.0[1..31];
+    TORSION_ENCODINGS.iter().any(is_similar)
+        && VerifyingKey::from_bytes(&key.0).is_ok_and(|key| key.is_weak())
 }
 
 /// Returns the verdict of [`is_valid_signature`] for each of `signatures`. If all are valid, that takes about half the time.
@@ -117,7 +128,6 @@ fn derive_coefficients(signatures: &[SignedBytes]) -> ChaCha20Rng {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use curve25519_dalek::constants::EIGHT_TORSION;
     use curve25519_dalek::{EdwardsPoint, Scalar};
     use sha2::{Digest, Sha512};
 
@@ -177,6 +187,20 @@ mod tests {
         for (key_index, nonce_index) in (0..64).map(|index| (index / 8, index % 8)) {
             cases.push((sign_with_torsion(5, key_index, nonce_index), true));
             cases.push((sign_with_torsion(0, key_index, nonce_index), false));
+        }
+        // ZIP 215 also decodes y = p and p + 1, and a negative x of 0.
+        for (first_byte, middle_byte, last_byte) in [
+            (0xed, 0xff, 0x7f),
+            (0xed, 0xff, 0xff),
+            (0xee, 0xff, 0x7f),
+            (0xee, 0xff, 0xff),
+            (0xec, 0xff, 0xff),
+            (0x01, 0x00, 0x80),
+        ] {
+            let mut entry = sign_with_torsion(0, 0, 0);
+            entry.signer.0 = [middle_byte; 32];
+            (entry.signer.0[0], entry.signer.0[31]) = (first_byte, last_byte);
+            cases.push((entry, false));
         }
         for (entry, expected) in &cases {
             let verdict = is_valid_signature(entry.bytes.clone(), entry.signature, &entry.signer);
