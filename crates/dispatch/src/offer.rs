@@ -188,6 +188,11 @@ impl LaneUnit {
         (value / self.get_size() as f64) as i32
     }
 
+    /// Encodes `value` without the bias that truncation gives a sum.
+    pub(crate) fn round(self, value: f64) -> i32 {
+        (value / self.get_size() as f64).round() as i32
+    }
+
     pub fn decode(self, lane: i32) -> i64 {
         i64::from(lane) * self.get_size()
     }

@@ -20,6 +20,9 @@ const TARGET_LEAD: f64 = (2 * BLOCK_LENGTH - 1) as f64;
 pub enum CurveMotion {
     /// It does not continue the previous one.
     Restarted,
+    /// It is the first one of a site that joins a running fleet, and can wait for a plan. Until then the inner knots stay
+    /// at 0 W, which is what the instances without the site have summed for it.
+    Joining,
     /// It must not wait for a plan, as during a drain.
     Urgent,
     /// It approaches this curve.
@@ -38,6 +41,15 @@ impl BlockPosition {
         self.sequence.is_multiple_of(BLOCK_LENGTH)
     }
 
+    /// Returns the start of the block whose target an instance mixes that starts here.
+    ///
+    /// An instance within a block follows a loss of sites, and repeats the newest one that has included them. That of the
+    /// current block has taken their mass back if the loss is known this early.
+    pub fn find_mixed_block(self) -> Option<Self> {
+        let is_early = (1..BLOCK_LENGTH / 2).contains(&(self.sequence % BLOCK_LENGTH));
+        self.find_block_start(u32::from(is_early))
+    }
+
     /// Returns the start of the block that is `block_count` before this position's.
     pub fn find_block_start(self, block_count: u32) -> Option<Self> {
         let block = (self.sequence / BLOCK_LENGTH).checked_sub(block_count)?;
@@ -47,8 +59,8 @@ impl BlockPosition {
         })
     }
 
-    /// Returns the curve of this epoch in a block that leads from `origin` to `target`.
-    pub(crate) fn interpolate_curve(self, origin: &Curve, target: &Curve) -> Curve {
+    /// Returns the knots of this epoch in a block that leads from `origin` to `target`.
+    pub(crate) fn interpolate_knots<const N: usize>(self, origin: &[f64; N], target: &[f64; N]) -> [f64; N] {
         let weight = f64::from(self.sequence % BLOCK_LENGTH + 1) / f64::from(BLOCK_LENGTH);
         from_fn(|knot| origin[knot] + weight * (target[knot] - origin[knot]))
     }
@@ -105,9 +117,13 @@ impl CurvePlan {
             CurveMotion::Tracking(_) => {}
             CurveMotion::Urgent => (self.target, self.next_target) = (None, None),
             CurveMotion::Restarted => *self = Self::default(),
+            CurveMotion::Joining => {
+                self.origin = Curve::default();
+                (self.target, self.next_target) = (Some(self.origin), Some(self.origin));
+            }
         }
         let curve = match &self.target {
-            Some(target) => position.interpolate_curve(&self.origin, target),
+            Some(target) => position.interpolate_knots(&self.origin, target),
             // The difference that a plan has left fades as slowly as it has arisen.
             None => from_fn(|knot| {
                 current[knot]
@@ -119,9 +135,14 @@ impl CurvePlan {
         write_curve(offer, unit, &self.offered);
     }
 
-    /// Returns the input to the instance of this block, given the newest `offer`.
-    pub fn build_instance_input(&self, unit: LaneUnit, mut offer: Offer) -> Offer {
-        if let Some(target) = &self.next_target {
+    /// Returns the input to an instance that starts at `position`, given the newest `offer`.
+    pub fn build_instance_input(&self, position: BlockPosition, unit: LaneUnit, mut offer: Offer) -> Offer {
+        let target = if position.find_mixed_block() == position.find_block_start(0) {
+            &self.next_target
+        } else {
+            &self.target
+        };
+        if let Some(target) = target {
             write_curve(&mut offer, unit, target);
         }
         offer
@@ -159,10 +180,9 @@ fn limit_curve(mut curve: Curve, current: &Curve) -> Curve {
     curve
 }
 
-/// Rounds to the nearest unit, because truncation would bias the sum.
 fn write_curve(offer: &mut Offer, unit: LaneUnit, curve: &Curve) {
     for (lane, power) in offer.lanes.iter_mut().zip(curve) {
-        *lane = (power / unit.decode(1) as f64).round() as i32;
+        *lane = unit.round(*power);
     }
 }
 
@@ -193,7 +213,7 @@ mod tests {
             UNIT,
             &mut offer,
         );
-        [offer, plan.build_instance_input(UNIT, offer)].map(|offer| UNIT.decode_curve(&offer.lanes))
+        [offer, plan.build_instance_input(BlockPosition { term: 1, sequence }, UNIT, offer)].map(|offer| UNIT.decode_curve(&offer.lanes))
     }
 
     /// Ramps by 6 kW per epoch from the epoch `start` toward 600 kW, and returns each epoch's power, offer and input.
@@ -228,7 +248,7 @@ mod tests {
                 [1, 0].map(|age| epochs[sequence as usize - age]);
             assert_eq!(
                 offered,
-                position.interpolate_curve(&origin, &target).map(f64::round)
+                position.interpolate_knots(&origin, &target).map(f64::round)
             );
             assert!(
                 (offered[CENTER] - previous[CENTER]).abs() <= 6e3,

@@ -6,7 +6,7 @@
 
 use crate::offer::*;
 use crate::plan::BlockPosition;
-use nexbridge_types::{FleetParameters, Power};
+use nexbridge_types::{Energy, FleetParameters, Power};
 use std::array::from_fn;
 
 /// The mask of stored energy, in capacities. It hides a level from 34,560 instances a day.
@@ -16,11 +16,13 @@ const POWER_MASK_C_RATE: f64 = 135.0;
 /// The share of the tolerance of the fleet's power that the error of a leased curve may use.
 const MAX_CURVE_ERROR_SHARE: f64 = 0.1;
 
-/// Every instance starts with these two lanes. Those of `diffuse` append the knots.
+/// Every instance starts with these two lanes. Those of `diffuse` append the inner knots.
 pub const STORED_ENERGY_INDEX: usize = 0;
 pub const CAPACITY_INDEX: usize = 1;
 pub const MEAN_LANE_COUNT: usize = 2;
-pub const DIFFUSED_LANE_COUNT: usize = MEAN_LANE_COUNT + KNOT_COUNT;
+pub const DIFFUSED_LANE_COUNT: usize = MEAN_LANE_COUNT + INNER_KNOT_COUNT;
+/// The first and the last knot are a site's limits, which no plan can fix in advance.
+const INNER_KNOT_COUNT: usize = KNOT_COUNT - 2;
 
 /// One mixed lane.
 #[derive(Clone, Copy)]
@@ -46,14 +48,26 @@ impl RatioLane {
     }
 }
 
-/// The summed curve over the summed capacity in service, in W per Wh.
+/// The summed inner knots over the summed capacity in service, in W per Wh.
 #[derive(Clone, Copy)]
-pub struct CurveRatios(Curve);
+pub struct CurveRatios([f64; INNER_KNOT_COUNT]);
 
 impl CurveRatios {
+    /// Returns the sums of an instance whose sites have `capacity` in service.
+    pub fn multiply_by_capacity(&self, capacity: Energy) -> InnerKnots {
+        InnerKnots(self.0.map(|ratio| ratio * capacity.0 as f64))
+    }
+}
+
+/// The summed inner knots, in W.
+#[derive(Clone, Copy)]
+pub struct InnerKnots([f64; INNER_KNOT_COUNT]);
+
+impl InnerKnots {
+    pub fn debug(&self, t: &FleetTotals) -> (bool, [i64; 5]) { let c = t.get_curve(); (t.substitute_knots(self).is_some(), from_fn(|i| ((self.0[i] - c[i + 1]) / t.compute_tolerance(c[i + 1]) * 10.0) as i64)) }
     /// Returns those of the offers at `position`, if `self` and `target` are those of the plans around it.
     pub fn interpolate(&self, target: &Self, position: BlockPosition) -> Self {
-        Self(position.interpolate_curve(&self.0, &target.0))
+        Self(position.interpolate_knots(&self.0, &target.0))
     }
 }
 
@@ -69,11 +83,11 @@ pub fn list_mean_lanes(parameters: &FleetParameters) -> [RatioLane; MEAN_LANE_CO
     [STORED_ENERGY_LANE, IN_SERVICE_CAPACITY_LANE].map(|lane| RatioLane::new(lane, scale))
 }
 
-/// Returns the lanes of the mean, and then the knots.
+/// Returns the lanes of the mean, and then the inner knots.
 pub fn list_diffused_lanes(parameters: &FleetParameters) -> [RatioLane; DIFFUSED_LANE_COUNT] {
     let scale = POWER_MASK_C_RATE * compute_mean_capacity(parameters);
     from_fn(|index| match index.checked_sub(MEAN_LANE_COUNT) {
-        Some(knot) => RatioLane::new(knot, scale),
+        Some(inner_index) => RatioLane::new(inner_index + 1, scale),
         None => list_mean_lanes(parameters)[index],
     })
 }
@@ -86,17 +100,21 @@ pub fn decode_diffused_curve(mass: [f64; DIFFUSED_LANE_COUNT]) -> Option<CurveRa
 }
 
 impl FleetTotals {
-    /// Returns these gathered totals with the curve of `ratios`, unless the fleet would then miss some command by more
+    /// Returns the sum of the denominators of [`CurveRatios`].
+    pub fn get_mixed_capacity(&self) -> Energy {
+        Energy(self.unit.decode(self.lanes[IN_SERVICE_CAPACITY_LANE]))
+    }
+
+    /// Returns these gathered totals with `inner_knots`, unless the fleet would then miss some command by more
     /// than `MAX_CURVE_ERROR_SHARE` of its tolerance.
     ///
     /// The gathered curve gives that error exactly, whether slow mixing, a lost site or a dishonest one has caused it.
-    pub fn substitute_curve(&self, ratios: &CurveRatios) -> Option<Self> {
-        let capacity = f64::from(self.lanes[IN_SERVICE_CAPACITY_LANE]);
+    pub fn substitute_knots(&self, inner_knots: &InnerKnots) -> Option<Self> {
         let mut totals = *self;
-        let mut previous = i32::MIN;
-        for (lane, ratio) in totals.lanes.iter_mut().zip(ratios.0) {
-            *lane = previous.max((ratio * capacity).round() as i32);
-            previous = *lane;
+        for (knot, power) in (1..).zip(inner_knots.0) {
+            totals.lanes[knot] = (self.unit.round(power))
+                .max(totals.lanes[knot - 1])
+                .min(self.lanes[KNOT_COUNT - 1]);
         }
         let (true_curve, leased_curve) = (self.get_curve(), totals.get_curve());
         let is_accurate = |power: f64, true_power: f64| {
@@ -141,15 +159,15 @@ mod tests {
         for (curve_mw, knot, error_w, is_accepted) in [
             (balanced, 3, 9e3, true),
             (balanced, 3, 11e3, false),
-            (balanced, 6, -0.9e6, true),
-            (balanced, 6, -1.1e6, false),
+            (balanced, 5, -240e3, true),
+            (balanced, 5, -260e3, false),
             (shifted, 3, 18e3, true),
             (shifted, 3, 22e3, false),
         ] {
             let totals = build_totals(curve_mw);
             let mut curve = totals.get_curve();
             curve[knot] += error_w;
-            let leased = totals.substitute_curve(&CurveRatios(curve.map(|power| power / 1e9)));
+            let leased = totals.substitute_knots(&InnerKnots(from_fn(|index| curve[index + 1])));
             let expected = is_accepted.then_some(curve);
             assert_eq!(leased.map(|totals| totals.get_curve()), expected);
         }

@@ -37,6 +37,8 @@ pub(crate) struct CurveTracker {
     limiter: SlewLimiter,
     /// False until the first offer since a restart or a battery outage.
     has_started: bool,
+    /// Whether the newest curve is the first one in a running fleet, and the site has no balance deadline.
+    has_joined_within_band: bool,
     /// The curve toward which it has last advanced, if it has since it was last at zero.
     goal_curve: Option<Curve>,
     /// Since when the curve has lagged while the site was within the band.
@@ -57,6 +59,11 @@ impl CurveTracker {
         self.has_started
     }
 
+    /// Whether the inner knots may stay at 0 W for a few seconds more.
+    pub(crate) fn can_defer_start(&self) -> bool {
+        self.has_joined_within_band
+    }
+
     pub(crate) fn get_goal_curve(&self) -> Option<Curve> {
         self.goal_curve
     }
@@ -75,6 +82,12 @@ impl CurveTracker {
         *curve = remove_counterflow(desired);
     }
 
+    /// Like [`Self::restart_curve`], while the other sites continue their curves.
+    pub(crate) fn join_fleet(&mut self, curve: &mut Curve, desired: Curve, input: &BalanceInput) {
+        self.restart_curve(curve, desired);
+        self.has_joined_within_band = input.distance.abs() <= INNER_BAND_PERCENT || crate::knob("JOIN") > 1;
+    }
+
     pub(crate) fn advance_curve(
         &mut self,
         now: Instant,
@@ -84,6 +97,7 @@ impl CurveTracker {
     ) {
         let (input, period_s) = (goal.input, goal.period.as_secs_f64());
         let (power, desired_power) = (curve[CENTER_KNOT], goal.curve[CENTER_KNOT]);
+        self.has_joined_within_band = false;
         let is_first_step = self.goal_curve.replace(goal.curve).is_none();
         if let Some(time) = goal.drain_started_at {
             let compute_share = |ramp_time: Duration| {

@@ -8,6 +8,7 @@ mod capture;
 mod clock;
 mod command_services;
 pub mod commands;
+mod components;
 mod disk;
 mod executor;
 mod gateway;

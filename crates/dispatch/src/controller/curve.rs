@@ -27,14 +27,16 @@ impl Controller {
         if self.circulation.has_cap() {
             return CurveMotion::Restarted;
         }
-        let Some(goal) = self.tracker.get_goal_curve() else {
-            return CurveMotion::Restarted;
-        };
         // The curve of a slow inverter follows its power, and so each command.
-        if self.drain_started_at.is_some() || SlowInverter::detect(&self.device).is_some() {
-            return CurveMotion::Urgent;
+        let is_urgent =
+            self.drain_started_at.is_some() || SlowInverter::detect(&self.device).is_some();
+        match self.tracker.get_goal_curve() {
+            Some(_) if is_urgent && crate::knob("SLOW") == 2 && self.drain_started_at.is_none() => CurveMotion::Tracking(self.curve),
+            Some(_) if is_urgent => CurveMotion::Urgent,
+            Some(goal) => CurveMotion::Tracking(goal),
+            None if !is_urgent && self.tracker.can_defer_start() && crate::knob("JOIN") > 0 => CurveMotion::Joining,
+            None => CurveMotion::Restarted,
         }
-        CurveMotion::Tracking(goal)
     }
 
     pub(super) fn build_balance_input(
@@ -152,7 +154,7 @@ impl Controller {
                     .advance_curve(now, &mut self.curve, &goal, budget)
             }
             Some(budget) => {
-                (self.tracker).restart_curve(&mut self.curve, budget.limit_first_curve(desired))
+                (self.tracker).join_fleet(&mut self.curve, budget.limit_first_curve(desired), input)
             }
             _ => self.tracker.restart_curve(&mut self.curve, desired),
         }

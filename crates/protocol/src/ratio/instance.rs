@@ -39,7 +39,7 @@ impl Pace {
     /// Returns the fastest pace for a mesh with `timing`. A timed instance begins once the epoch of `started_at` has
     /// reached every node.
     pub fn select_fastest(started_at: Instant, timing: LeaseTiming) -> Self {
-        let interval = timing.period.max(timing.latency) / TIMED_EXCHANGES_PER_LATENCY;
+        let interval = timing.period.max(timing.latency) / (TIMED_EXCHANGES_PER_LATENCY - 1 + nexbridge_dispatch::knob("PACE"));
         if interval >= timing.period {
             return Self::PerEpoch;
         }

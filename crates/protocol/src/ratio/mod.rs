@@ -49,15 +49,12 @@ impl RatioConsensus {
         id: EpochId,
         statement: &mut Statement,
     ) {
-        match (context.parameters.finish, &mut statement.basis) {
-            (Finish::Gather, _) => {
-                statement.starts_fast_instance =
-                    self.fast_start_trigger.poll_start(context, statement);
-            }
-            (Finish::Diffuse, Basis::Lease(lease)) => {
-                (self.curve_estimates).replace_curve(id.rank, &mut lease.result);
-            }
-            (Finish::Diffuse, _) => {}
+        let is_diffusing = context.parameters.finish == Finish::Diffuse;
+        // An epoch starts at most one instance.
+        statement.starts_fast_instance = !(is_diffusing && build_position(id).is_block_start())
+            && self.fast_start_trigger.poll_start(context, statement);
+        if is_diffusing && let Basis::Lease(lease) = &mut statement.basis {
+            (self.curve_estimates).replace_curve(id.rank, &mut lease.result);
         }
     }
 
@@ -98,7 +95,7 @@ impl RatioConsensus {
         }
         let timing = statement.get_timing(parameters);
         let max_age = timing.period * MAX_MEAN_AGE_PERIOD_COUNT;
-        self.fast_start_trigger.handle_statement(statement);
+        (self.fast_start_trigger).handle_statement(statement, parameters.finish);
         let is_diffusing = parameters.finish == Finish::Diffuse;
         let is_fast = is_diffusing || statement.starts_fast_instance;
         let is_due = build_position(id).is_block_start() || statement.starts_fast_instance;
@@ -120,7 +117,8 @@ impl RatioConsensus {
             includes_gateways: is_diffusing,
         };
         if is_diffusing {
-            let input = self.plan.build_instance_input(statement.get_unit(), offer);
+            let input = self.plan.build_instance_input(build_position(id), statement.get_unit(), offer);
+            self.curve_estimates.handle_start(id);
             let lanes = list_diffused_lanes(parameters);
             (self.diffusion_instances).start_instance(context, start, lanes, &input);
         } else {
@@ -159,7 +157,7 @@ impl RatioConsensus {
         while let Some((start, mass)) = self.diffusion_instances.poll_finished() {
             report_mean(context, start.mean_origin, mass);
             if let Some(curve) = decode_diffused_curve(mass.map(|lane| lane as f64)) {
-                self.curve_estimates.insert_estimate(start.epoch_id, curve);
+                self.curve_estimates.handle_ratios(start.epoch_id, curve);
             }
         }
     }

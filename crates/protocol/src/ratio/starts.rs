@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::wire::announcement::Statement;
 use nexbridge_types::Instant;
+use nexbridge_types::manifest::Finish;
 
 /// Limits a rate of events to one per `PERIOD_COUNT` epoch periods, apart from a burst.
 #[derive(Default)]
@@ -38,20 +39,22 @@ const SENSITIVE_SITE_COUNT: f64 = 400.0;
 /// depends on the site count and on no charge level.
 #[derive(Default)]
 pub struct FastStartTrigger {
-    /// As of the newest fast instance.
+    /// As of the newest fast instance. With `diffuse`, the highest since.
     site_count: Option<u32>,
     limiter: FastStartLimiter,
 }
 
 impl FastStartTrigger {
     /// Takes every node's newest statement, so that a new initiator continues its predecessor's count.
-    pub fn handle_statement(&mut self, statement: &Statement) {
+    pub fn handle_statement(&mut self, statement: &Statement, finish: Finish) {
         // An idle fleet does not balance.
         let is_reference = statement.starts_fast_instance || !statement.is_fleet_active;
-        if (is_reference || self.site_count.is_none())
-            && let Some(lease) = statement.get_lease()
-        {
-            self.site_count = Some(lease.result.totals.get_site_count());
+        if let Some(lease) = statement.get_lease() {
+            let site_count = lease.result.totals.get_site_count();
+            let reference_count = self.site_count.get_or_insert(site_count);
+            if is_reference || finish == Finish::Diffuse && site_count > *reference_count {
+                *reference_count = site_count;
+            }
         }
     }
 
@@ -62,8 +65,12 @@ impl FastStartTrigger {
         };
         let site_count = lease.result.totals.get_site_count();
         let change = f64::from(site_count.abs_diff(previous_count));
-        statement.is_fleet_active
-            && change.sqrt() > f64::from(site_count) / SENSITIVE_SITE_COUNT
+        let is_stale = match context.parameters.finish {
+            Finish::Gather => change.sqrt() > f64::from(site_count) / SENSITIVE_SITE_COUNT,
+            // One site's balancing power can exceed the error that a curve may have, in a fleet of any size.
+            Finish::Diffuse => site_count < previous_count && nexbridge_dispatch::knob("REMIX") > 0,
+        };
+        statement.is_fleet_active && is_stale
             && self.limiter.admit_event(context)
     }
 }

@@ -4,9 +4,9 @@
 //! components from the fault list alone. Listing each such split gives them the true components.
 
 use super::faults::round_to_ms;
+use crate::components::label_components;
 use nexbridge_scenario::{Delivery, Fault, FaultAction, NetworkModel, Scenario};
-use nexbridge_types::{Manifest, NodeId};
-use petgraph::unionfind::UnionFind;
+use nexbridge_types::Manifest;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -66,23 +66,4 @@ pub fn find_burst_partitions(
         }
     }
     partitions
-}
-
-/// By member index, the index of one member of the same component.
-fn label_components(
-    manifest: &Manifest,
-    mut is_blocked: impl FnMut(NodeId, NodeId) -> bool,
-) -> Vec<usize> {
-    let mut sets = UnionFind::new(manifest.members.len());
-    for &(a, b) in &manifest.links {
-        if !is_blocked(a, b) && !is_blocked(b, a) {
-            let [a, b] = [a, b].map(|id| {
-                manifest
-                    .find_member_index(id)
-                    .expect("links name members only")
-            });
-            sets.union(a, b);
-        }
-    }
-    sets.into_labeling()
 }
