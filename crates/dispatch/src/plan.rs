@@ -8,12 +8,22 @@
 //! No plan delays a limit or a fault: the outer knots are always the current ones, and a curve that restarts voids it.
 
 use crate::offer::{Curve, KNOT_COUNT, LaneUnit, Offer};
+use crate::timing::LeaseTiming;
 use std::array::from_fn;
 
 /// The epochs of a block. An instance must finish within one.
 pub const BLOCK_LENGTH: u32 = 6;
-/// The epochs from a block's start to the one that offers its target.
-const TARGET_LEAD: f64 = (2 * BLOCK_LENGTH - 1) as f64;
+/// Above this latency, in epoch periods, the links may be too slow for that, and blocks are twice as long.
+const MAX_SHORT_BLOCK_LATENCY: f64 = 1.5;
+
+/// Returns the epochs of a block with `diffuse`.
+pub fn select_block_length(timing: LeaseTiming) -> u32 {
+    if timing.latency > timing.period.mul_f64(MAX_SHORT_BLOCK_LATENCY) {
+        2 * BLOCK_LENGTH
+    } else {
+        BLOCK_LENGTH
+    }
+}
 
 /// How the curve of a site's newest offer has moved.
 #[derive(Clone, Copy)]
@@ -34,11 +44,13 @@ pub enum CurveMotion {
 pub struct BlockPosition {
     pub term: u32,
     pub sequence: u32,
+    /// A change of it voids the plans.
+    pub block_length: u32,
 }
 
 impl BlockPosition {
     pub fn is_block_start(self) -> bool {
-        self.sequence.is_multiple_of(BLOCK_LENGTH)
+        self.sequence.is_multiple_of(self.block_length)
     }
 
     /// Returns the start of the block whose target an instance mixes that starts here.
@@ -46,22 +58,27 @@ impl BlockPosition {
     /// An instance within a block follows a loss of sites, and repeats the newest one that has included them. That of the
     /// current block has taken their mass back if the loss is known this early.
     pub fn find_mixed_block(self) -> Option<Self> {
-        let is_early = (1..BLOCK_LENGTH / 2).contains(&(self.sequence % BLOCK_LENGTH));
+        let is_early = (1..self.block_length / 2).contains(&(self.sequence % self.block_length));
         self.find_block_start(u32::from(is_early))
     }
 
     /// Returns the start of the block that is `block_count` before this position's.
     pub fn find_block_start(self, block_count: u32) -> Option<Self> {
-        let block = (self.sequence / BLOCK_LENGTH).checked_sub(block_count)?;
+        let block = (self.sequence / self.block_length).checked_sub(block_count)?;
         Some(Self {
-            sequence: block * BLOCK_LENGTH,
+            sequence: block * self.block_length,
             ..self
         })
     }
 
+    /// Returns the epochs from a block's start to the one that offers its target.
+    fn get_target_lead(self) -> f64 {
+        f64::from(2 * self.block_length - 1)
+    }
+
     /// Returns the knots of this epoch in a block that leads from `origin` to `target`.
     pub(crate) fn interpolate_knots<const N: usize>(self, origin: &[f64; N], target: &[f64; N]) -> [f64; N] {
-        let weight = f64::from(self.sequence % BLOCK_LENGTH + 1) / f64::from(BLOCK_LENGTH);
+        let weight = f64::from(self.sequence % self.block_length + 1) / f64::from(self.block_length);
         from_fn(|knot| origin[knot] + weight * (target[knot] - origin[knot]))
     }
 }
@@ -112,7 +129,7 @@ impl CurvePlan {
         }
         match motion {
             CurveMotion::Tracking(goal) if position.is_block_start() => {
-                self.next_target = Some(self.forecast_curve(&current, &goal));
+                self.next_target = Some(self.forecast_curve(position, &current, &goal));
             }
             CurveMotion::Tracking(_) => {}
             CurveMotion::Urgent => (self.target, self.next_target) = (None, None),
@@ -127,7 +144,7 @@ impl CurvePlan {
             // The difference that a plan has left fades as slowly as it has arisen.
             None => from_fn(|knot| {
                 current[knot]
-                    + (self.offered[knot] - self.unplanned[knot]) * (1.0 - 1.0 / TARGET_LEAD)
+                    + (self.offered[knot] - self.unplanned[knot]) * (1.0 - 1.0 / position.get_target_lead())
             }),
         };
         self.newest_position = Some(position);
@@ -150,16 +167,16 @@ impl CurvePlan {
 
     /// Continues the newest change of each knot up to its `goal`, so that a plan does not delay a ramp. The offers
     /// change no faster than the unplanned curve does.
-    fn forecast_curve(&self, current: &Curve, goal: &Curve) -> Curve {
+    fn forecast_curve(&self, position: BlockPosition, current: &Curve, goal: &Curve) -> Curve {
         let curve = from_fn(|knot| {
             let rate = (current[knot] - self.unplanned[knot]).abs();
-            let forecast = approach_value(current[knot], goal[knot], rate * TARGET_LEAD);
+            let forecast = approach_value(current[knot], goal[knot], rate * position.get_target_lead());
             self.target.map_or(forecast, |target| {
                 let lag = (current[knot] - target[knot]).abs();
                 approach_value(
                     target[knot],
                     forecast,
-                    lag.max(rate * f64::from(BLOCK_LENGTH)),
+                    lag.max(rate * f64::from(position.block_length)),
                 )
             })
         });
@@ -194,6 +211,10 @@ mod tests {
     const LIMIT_W: f64 = 1e6;
     const CENTER: usize = KNOT_COUNT / 2;
 
+    fn build_position(sequence: u32) -> BlockPosition {
+        BlockPosition { term: 1, sequence, block_length: BLOCK_LENGTH }
+    }
+
     fn build_curve(power: f64, limit: f64) -> Curve {
         [-limit, power, power, power, power, power, limit]
     }
@@ -208,12 +229,12 @@ mod tests {
         let mut offer = Offer::EMPTY;
         write_curve(&mut offer, UNIT, &current);
         plan.apply_plan(
-            BlockPosition { term: 1, sequence },
+            build_position(sequence),
             motion,
             UNIT,
             &mut offer,
         );
-        [offer, plan.build_instance_input(BlockPosition { term: 1, sequence }, UNIT, offer)].map(|offer| UNIT.decode_curve(&offer.lanes))
+        [offer, plan.build_instance_input(build_position(sequence), UNIT, offer)].map(|offer| UNIT.decode_curve(&offer.lanes))
     }
 
     /// Ramps by 6 kW per epoch from the epoch `start` toward 600 kW, and returns each epoch's power, offer and input.
@@ -238,7 +259,7 @@ mod tests {
      {
         let epochs = run_ramp(&mut CurvePlan::default(), 31, 160);
         for sequence in 3 * BLOCK_LENGTH..160 {
-            let position = BlockPosition { term: 1, sequence };
+            let position = build_position(sequence);
             let [origin, target] = [2, 1].map(|count| {
                 let (_, [_, input]) =
                     epochs[position.find_block_start(count).unwrap().sequence as usize];

@@ -21,6 +21,9 @@ const MAX_DRAIN_RAMP_TIME: Duration = Duration::from_secs(48);
 /// The least claim on the slew budget, as a share of the rating per second.
 const MIN_NEEDED_RATE: f64 = 0.008;
 
+/// The longest time for which a [plan](crate::plan) defers the start of a joining site.
+const MAX_DEFERRAL_S: f64 = 12.0;
+
 /// The desired curve, and what determines how soon the site must reach it.
 pub(crate) struct Goal<'a> {
     pub(crate) curve: Curve,
@@ -37,8 +40,9 @@ pub(crate) struct CurveTracker {
     limiter: SlewLimiter,
     /// False until the first offer since a restart or a battery outage.
     has_started: bool,
-    /// Whether the newest curve is the first one in a running fleet, and the site has no balance deadline.
-    has_joined_within_band: bool,
+    /// Whether the newest curve is the first one in a running fleet, and the site would meet the balance deadline with a
+    /// deferred start.
+    can_defer_start: bool,
     /// The curve toward which it has last advanced, if it has since it was last at zero.
     goal_curve: Option<Curve>,
     /// Since when the curve has lagged while the site was within the band.
@@ -61,7 +65,7 @@ impl CurveTracker {
 
     /// Whether the inner knots may stay at 0 W for a few seconds more.
     pub(crate) fn can_defer_start(&self) -> bool {
-        self.has_joined_within_band
+        self.can_defer_start
     }
 
     pub(crate) fn get_goal_curve(&self) -> Option<Curve> {
@@ -85,7 +89,7 @@ impl CurveTracker {
     /// Like [`Self::restart_curve`], while the other sites continue their curves.
     pub(crate) fn join_fleet(&mut self, curve: &mut Curve, desired: Curve, input: &BalanceInput) {
         self.restart_curve(curve, desired);
-        self.has_joined_within_band = input.distance.abs() <= INNER_BAND_PERCENT || crate::knob("JOIN") > 1;
+        self.can_defer_start = input.compute_max_time_to_band_s() + MAX_DEFERRAL_S <= input.get_deadline_s() || crate::knob("JOIN") > 1;
     }
 
     pub(crate) fn advance_curve(
@@ -97,7 +101,7 @@ impl CurveTracker {
     ) {
         let (input, period_s) = (goal.input, goal.period.as_secs_f64());
         let (power, desired_power) = (curve[CENTER_KNOT], goal.curve[CENTER_KNOT]);
-        self.has_joined_within_band = false;
+        self.can_defer_start = false;
         let is_first_step = self.goal_curve.replace(goal.curve).is_none();
         if let Some(time) = goal.drain_started_at {
             let compute_share = |ramp_time: Duration| {

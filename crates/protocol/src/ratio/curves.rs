@@ -2,8 +2,8 @@
 //!
 //! Every site then uses the same numbers, under the same leases and takeovers as with `gather`.
 
-use crate::wire::announcement::{EpochId, EpochResult, Rank};
-use nexbridge_dispatch::plan::{BLOCK_LENGTH, BlockPosition};
+use crate::wire::announcement::EpochResult;
+use nexbridge_dispatch::plan::BlockPosition;
 use nexbridge_dispatch::ratio_lanes::{CurveRatios, InnerKnots};
 use nexbridge_types::Energy;
 use nexbridge_types::service::TotalsSource;
@@ -11,13 +11,6 @@ use std::collections::VecDeque;
 
 /// A result needs two, and on slow links several later instances have started by the time that one finishes.
 const MAX_ESTIMATE_COUNT: usize = 8;
-
-pub fn build_position(id: EpochId) -> BlockPosition {
-    BlockPosition {
-        term: id.rank.0,
-        sequence: id.sequence,
-    }
-}
 
 /// What the initiator knows about one instance.
 struct Estimate {
@@ -41,31 +34,29 @@ pub struct CurveEstimates {
 }
 
 impl CurveEstimates {
-    /// Takes the epoch `id`, which starts an instance.
-    pub fn handle_start(&mut self, id: EpochId) {
+    /// Takes each epoch that starts an instance.
+    pub fn handle_start(&mut self, start: BlockPosition) {
         self.estimates.truncate(MAX_ESTIMATE_COUNT - 1);
         self.estimates.push_front(Estimate {
-            start: build_position(id),
+            start,
             capacity: None,
             ratios: None,
         });
     }
 
-    /// Takes this node's ratios at the end of the instance that the epoch `id` has started.
-    pub fn handle_ratios(&mut self, id: EpochId, ratios: CurveRatios) {
-        let start = build_position(id);
+    /// Takes this node's ratios at the end of the instance that has begun at `start`.
+    pub fn handle_ratios(&mut self, start: BlockPosition, ratios: CurveRatios) {
         if let Some(estimate) = (self.estimates.iter_mut()).find(|estimate| estimate.start == start) {
             estimate.ratios = Some(ratios);
         }
     }
 
-    /// Replaces the gathered inner knots of `result`, which is of the term `rank`, unless the ratios' error is too large.
-    pub fn replace_curve(&mut self, rank: Rank, result: &mut EpochResult) {
-        let sequence = result.sequence;
-        let position = build_position(EpochId { rank, sequence });
+    /// Replaces the gathered inner knots of `result`, whose epoch is at `position`, unless the ratios' error is too large.
+    pub fn replace_curve(&mut self, position: BlockPosition, result: &mut EpochResult) {
+        let sequence = position.sequence;
         let capacity = result.totals.get_mixed_capacity();
         for Estimate { start, capacity: least, .. } in &mut self.estimates {
-            if start.term == position.term && sequence.wrapping_sub(start.sequence) < BLOCK_LENGTH {
+            if start.term == position.term && sequence.wrapping_sub(start.sequence) < start.block_length {
                 *least = Some(least.map_or(capacity, |least| least.min(capacity)));
             }
         }
@@ -73,7 +64,7 @@ impl CurveEstimates {
         let planned = (origin.zip(target)).map(|(origin, target)| origin.interpolate(&target, position));
         // While the curves are steady, one instance is enough. So it is after a fault, and where instances outlast a block.
         let newest = self.estimates.iter().find_map(Estimate::compute_knots).filter(|_| nexbridge_dispatch::knob("NEWEST") > 0);
-        if nexbridge_dispatch::knob("DEBUG") == 2 { eprintln!("DBG {sequence} k{} n{} {:?} planned {:?} newest {:?}", sequence % 6, result.totals.get_site_count(), Vec::from_iter(result.totals.lanes[1..6].iter().map(|l| l / 1000)), planned.map(|k| k.debug(&result.totals)), newest.map(|k| k.debug(&result.totals))); }
+        if nexbridge_dispatch::knob("DEBUG") == 2 { eprintln!("DBG {sequence} k{} n{} {:?} planned {:?} newest {:?}", sequence % position.block_length, result.totals.get_site_count(), Vec::from_iter(result.totals.lanes[1..6].iter().map(|l| l / 1000)), planned.map(|k| k.debug(&result.totals)), newest.map(|k| k.debug(&result.totals))); }
         let mut candidates = planned.iter().chain(&newest);
         if let Some(totals) = candidates.find_map(|knots| result.totals.substitute_knots(knots)) {
             (result.totals, result.source) = (totals, TotalsSource::Ratio);

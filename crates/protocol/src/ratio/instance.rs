@@ -1,8 +1,8 @@
 //! One instance of the mixing engine on a node's links.
 
 use crate::context::Context;
-use crate::wire::announcement::EpochId;
 use crate::wire::mix::MixFrame;
+use nexbridge_dispatch::plan::BlockPosition;
 use nexbridge_dispatch::ratio_lanes::RatioLane;
 use nexbridge_dispatch::{Controller, LeaseTiming, MeanOrigin, Offer};
 use nexbridge_push_sum::mixing::{DecayingMasks, Lanes, MixSettings, Mixer};
@@ -11,8 +11,10 @@ use std::time::Duration;
 
 /// They leave an error of 0.001 points on the reference mesh without a tenth of its sites.
 pub const PER_EPOCH_EXCHANGE_COUNT: u8 = 24;
-/// They leave a tenth of the least tolerance in a curve, and end within a block of epochs.
+/// They leave a tenth of the least tolerance in a curve.
 const TIMED_EXCHANGE_COUNT: u8 = 28;
+/// The intervals beyond the exchanges cover the flood of the instance's epoch.
+const INTERVALS_PER_BLOCK: u32 = TIMED_EXCHANGE_COUNT as u32 + 2;
 /// A larger site masks in proportion to its capacity, as far as a running sum has room.
 const MAX_MASK_FACTOR: f64 = 8.0;
 /// Masks decay by 0.4, slightly faster than the reference mesh mixes.
@@ -36,10 +38,18 @@ pub enum Pace {
 }
 
 impl Pace {
+    /// Returns the pace of an instance that must finish within a block of `block_length` epochs.
+    pub fn fit_to_block(started_at: Instant, timing: LeaseTiming, block_length: u32) -> Self {
+        Self::Timed {
+            first_at: started_at + timing.get_lead(),
+            interval: timing.period * block_length / INTERVALS_PER_BLOCK,
+        }
+    }
+
     /// Returns the fastest pace for a mesh with `timing`. A timed instance begins once the epoch of `started_at` has
     /// reached every node.
     pub fn select_fastest(started_at: Instant, timing: LeaseTiming) -> Self {
-        let interval = timing.period.max(timing.latency) / (TIMED_EXCHANGES_PER_LATENCY - 1 + nexbridge_dispatch::knob("PACE"));
+        let interval = timing.period.max(timing.latency) / TIMED_EXCHANGES_PER_LATENCY;
         if interval >= timing.period {
             return Self::PerEpoch;
         }
@@ -52,7 +62,7 @@ impl Pace {
 
 #[derive(Clone, Copy)]
 pub struct InstanceStart {
-    pub epoch_id: EpochId,
+    pub position: BlockPosition,
     /// `None` at a gateway.
     pub mean_origin: Option<MeanOrigin>,
     pub pace: Pace,
@@ -73,10 +83,10 @@ pub struct Instance<const N: usize> {
 }
 
 /// Nodes mix only with those that agree on the epoch and on the manifest, which sets the lanes' scales.
-fn derive_instance_id(id: EpochId, parameters: &FleetParameters) -> u16 {
-    let words = [id.rank.0.into(), parameters.revision].map(u64::to_le_bytes);
+fn derive_instance_id(start: BlockPosition, parameters: &FleetParameters) -> u16 {
+    let words = [start.term.into(), parameters.revision].map(u64::to_le_bytes);
     let [low, high, ..] = *blake3::hash(words.as_flattened()).as_bytes();
-    u16::from_le_bytes([low, high]).wrapping_add(id.sequence as u16)
+    u16::from_le_bytes([low, high]).wrapping_add(start.sequence as u16)
 }
 
 impl<const N: usize> Instance<N> {
@@ -123,7 +133,7 @@ impl<const N: usize> Instance<N> {
         }
         Self {
             start,
-            id: derive_instance_id(start.epoch_id, parameters),
+            id: derive_instance_id(start.position, parameters),
             mixer,
             links,
             unsent_links: 0,

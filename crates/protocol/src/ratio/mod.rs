@@ -12,17 +12,17 @@ use crate::context::Context;
 use crate::wire::announcement::{Basis, EpochId, Statement};
 use crate::wire::frame::Frame;
 use crate::wire::mix::{DiffusionFrame, MeanFrame};
-use curves::{CurveEstimates, build_position};
+use curves::CurveEstimates;
 use instance::{InstanceStart, PER_EPOCH_EXCHANGE_COUNT, Pace};
 use instances::Instances;
-use nexbridge_dispatch::plan::{BLOCK_LENGTH, CurvePlan};
+use nexbridge_dispatch::plan::{BLOCK_LENGTH, BlockPosition, CurvePlan, select_block_length};
 use nexbridge_dispatch::ratio_lanes::{
     CAPACITY_INDEX, DIFFUSED_LANE_COUNT, MEAN_LANE_COUNT, STORED_ENERGY_INDEX,
     decode_diffused_curve, list_diffused_lanes, list_mean_lanes,
 };
 use nexbridge_dispatch::{MeanOrigin, Offer};
 use nexbridge_push_sum::mixing::Lanes;
-use nexbridge_types::Instant;
+use nexbridge_types::{FleetParameters, Instant};
 use nexbridge_types::manifest::Finish;
 use starts::{FastStartTrigger, StartLimiter};
 
@@ -50,11 +50,14 @@ impl RatioConsensus {
         statement: &mut Statement,
     ) {
         let is_diffusing = context.parameters.finish == Finish::Diffuse;
+        let position = build_position(id, statement, context.parameters);
+        if nexbridge_dispatch::knob("DEBUG") == 2 { eprintln!("LAT {}", statement.latency_ms); }
         // An epoch starts at most one instance.
-        statement.starts_fast_instance = !(is_diffusing && build_position(id).is_block_start())
+        statement.starts_fast_instance = !(is_diffusing && position.is_block_start())
             && self.fast_start_trigger.poll_start(context, statement);
         if is_diffusing && let Basis::Lease(lease) = &mut statement.basis {
-            (self.curve_estimates).replace_curve(id.rank, &mut lease.result);
+            let sequence = lease.result.sequence;
+            (self.curve_estimates).replace_curve(BlockPosition { sequence, ..position }, &mut lease.result);
         }
     }
 
@@ -77,11 +80,12 @@ impl RatioConsensus {
     ) -> Offer {
         let parameters = context.parameters;
         let controller = context.command.controller.as_ref();
+        let position = build_position(id, statement, parameters);
         if parameters.finish == Finish::Diffuse
             && let Some(controller) = controller
         {
             let motion = controller.get_curve_motion();
-            (self.plan).apply_plan(build_position(id), motion, statement.get_unit(), &mut offer);
+            (self.plan).apply_plan(position, motion, statement.get_unit(), &mut offer);
         }
         if self.is_overtaken(id) {
             return offer;
@@ -97,8 +101,7 @@ impl RatioConsensus {
         let max_age = timing.period * MAX_MEAN_AGE_PERIOD_COUNT;
         (self.fast_start_trigger).handle_statement(statement, parameters.finish);
         let is_diffusing = parameters.finish == Finish::Diffuse;
-        let is_fast = is_diffusing || statement.starts_fast_instance;
-        let is_due = build_position(id).is_block_start() || statement.starts_fast_instance;
+        let is_due = position.is_block_start() || statement.starts_fast_instance;
         // A gateway has no use for the mean.
         if !is_due
             || !is_diffusing && controller.is_none()
@@ -107,9 +110,11 @@ impl RatioConsensus {
             return offer;
         }
         let start = InstanceStart {
-            epoch_id: id,
+            position,
             mean_origin: controller.map(|site| site.build_mean_origin(started_at, max_age)),
-            pace: if is_fast {
+            pace: if is_diffusing {
+ Pace::fit_to_block(started_at, timing, position.block_length)
+} else if statement.starts_fast_instance {
                 Pace::select_fastest(started_at, timing)
             } else {
                 Pace::PerEpoch
@@ -117,8 +122,8 @@ impl RatioConsensus {
             includes_gateways: is_diffusing,
         };
         if is_diffusing {
-            let input = self.plan.build_instance_input(build_position(id), statement.get_unit(), offer);
-            self.curve_estimates.handle_start(id);
+            let input = self.plan.build_instance_input(position, statement.get_unit(), offer);
+            self.curve_estimates.handle_start(position);
             let lanes = list_diffused_lanes(parameters);
             (self.diffusion_instances).start_instance(context, start, lanes, &input);
         } else {
@@ -157,7 +162,7 @@ impl RatioConsensus {
         while let Some((start, mass)) = self.diffusion_instances.poll_finished() {
             report_mean(context, start.mean_origin, mass);
             if let Some(curve) = decode_diffused_curve(mass.map(|lane| lane as f64)) {
-                self.curve_estimates.handle_ratios(start.epoch_id, curve);
+                self.curve_estimates.handle_ratios(start.position, curve);
             }
         }
     }
@@ -188,6 +193,17 @@ impl RatioConsensus {
     pub fn discard_instances(&mut self) {
         self.mean_instances = Instances::default();
         self.diffusion_instances = Instances::default();
+    }
+}
+
+fn build_position(id: EpochId, statement: &Statement, parameters: &FleetParameters) -> BlockPosition {
+    BlockPosition {
+        term: id.rank.0,
+        sequence: id.sequence,
+        block_length: match parameters.finish {
+            Finish::Gather => BLOCK_LENGTH,
+            Finish::Diffuse => select_block_length(statement.get_timing(parameters)),
+        },
     }
 }
 
