@@ -32,7 +32,7 @@ pub(crate) fn compute_hidden_distance(
     let budget = compute_max_mean_shift(totals) * totals.get_in_service_capacity()
         / (capacity_wh * unbalanced_count);
     let excess = (distance.abs() - MAX_CLAIMED_DISTANCE_PERCENT).max(0.0);
-    excess.min(budget * f64::from(crate::knob("HIDE"))).copysign(distance)
+    excess.min(budget).copysign(distance)
 }
 
 #[cfg(test)]

@@ -52,8 +52,3 @@ pub use topic::Topic;
 
 /// A power of 1 W per Wh of capacity moves the charge level by one point in this time.
 const SECONDS_PER_POINT_AT_1C: f64 = 36.0;
-
-pub fn knob(name: &str) -> u32 {
-    static KNOBS: std::sync::LazyLock<Vec<(String, u32)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect());
-    KNOBS.iter().find(|(k, _)| k == name).map_or(1, |(_, v)| *v)
-}

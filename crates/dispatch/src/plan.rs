@@ -11,7 +11,7 @@ use crate::offer::{Curve, KNOT_COUNT, LaneUnit, Offer};
 use crate::timing::LeaseTiming;
 use std::array::from_fn;
 
-/// The epochs of a block. An instance must finish within one.
+/// The epochs of a block on fast links. An instance of `diffuse` must finish within one block.
 pub const BLOCK_LENGTH: u32 = 6;
 /// Above this latency, in epoch periods, the links may be too slow for that, and blocks are twice as long.
 const MAX_SHORT_BLOCK_LATENCY: f64 = 1.5;
@@ -77,8 +77,13 @@ impl BlockPosition {
     }
 
     /// Returns the knots of this epoch in a block that leads from `origin` to `target`.
-    pub(crate) fn interpolate_knots<const N: usize>(self, origin: &[f64; N], target: &[f64; N]) -> [f64; N] {
-        let weight = f64::from(self.sequence % self.block_length + 1) / f64::from(self.block_length);
+    pub(crate) fn interpolate_knots<const N: usize>(
+        self,
+        origin: &[f64; N],
+        target: &[f64; N],
+    ) -> [f64; N] {
+        let weight =
+            f64::from(self.sequence % self.block_length + 1) / f64::from(self.block_length);
         from_fn(|knot| origin[knot] + weight * (target[knot] - origin[knot]))
     }
 }
@@ -144,7 +149,8 @@ impl CurvePlan {
             // The difference that a plan has left fades as slowly as it has arisen.
             None => from_fn(|knot| {
                 current[knot]
-                    + (self.offered[knot] - self.unplanned[knot]) * (1.0 - 1.0 / position.get_target_lead())
+                    + (self.offered[knot] - self.unplanned[knot])
+                        * (1.0 - 1.0 / position.get_target_lead())
             }),
         };
         self.newest_position = Some(position);
@@ -153,7 +159,12 @@ impl CurvePlan {
     }
 
     /// Returns the input to an instance that starts at `position`, given the newest `offer`.
-    pub fn build_instance_input(&self, position: BlockPosition, unit: LaneUnit, mut offer: Offer) -> Offer {
+    pub fn build_instance_input(
+        &self,
+        position: BlockPosition,
+        unit: LaneUnit,
+        mut offer: Offer,
+    ) -> Offer {
         let target = if position.find_mixed_block() == position.find_block_start(0) {
             &self.next_target
         } else {
@@ -170,7 +181,8 @@ impl CurvePlan {
     fn forecast_curve(&self, position: BlockPosition, current: &Curve, goal: &Curve) -> Curve {
         let curve = from_fn(|knot| {
             let rate = (current[knot] - self.unplanned[knot]).abs();
-            let forecast = approach_value(current[knot], goal[knot], rate * position.get_target_lead());
+            let forecast =
+                approach_value(current[knot], goal[knot], rate * position.get_target_lead());
             self.target.map_or(forecast, |target| {
                 let lag = (current[knot] - target[knot]).abs();
                 approach_value(
@@ -212,7 +224,11 @@ mod tests {
     const CENTER: usize = KNOT_COUNT / 2;
 
     fn build_position(sequence: u32) -> BlockPosition {
-        BlockPosition { term: 1, sequence, block_length: BLOCK_LENGTH }
+        BlockPosition {
+            term: 1,
+            sequence,
+            block_length: BLOCK_LENGTH,
+        }
     }
 
     fn build_curve(power: f64, limit: f64) -> Curve {
@@ -228,13 +244,12 @@ mod tests {
     ) -> [Curve; 2] {
         let mut offer = Offer::EMPTY;
         write_curve(&mut offer, UNIT, &current);
-        plan.apply_plan(
-            build_position(sequence),
-            motion,
-            UNIT,
-            &mut offer,
-        );
-        [offer, plan.build_instance_input(build_position(sequence), UNIT, offer)].map(|offer| UNIT.decode_curve(&offer.lanes))
+        plan.apply_plan(build_position(sequence), motion, UNIT, &mut offer);
+        [
+            offer,
+            plan.build_instance_input(build_position(sequence), UNIT, offer),
+        ]
+        .map(|offer| UNIT.decode_curve(&offer.lanes))
     }
 
     /// Ramps by 6 kW per epoch from the epoch `start` toward 600 kW, and returns each epoch's power, offer and input.
@@ -286,6 +301,50 @@ mod tests {
             .enumerate()
         {
             assert_eq!(offered[CENTER], power, "epoch {sequence}");
+        }
+    }
+
+    #[test]
+    fn joining_site_offers_its_limits_at_once_and_only_inner_knots_that_instances_have_mixed() {
+        for first_sequence in 12..18 {
+            let mut plan = CurvePlan::default();
+            let current = build_curve(6e4, LIMIT_W);
+            // The instances that have started without the site have no term for it.
+            let mut inputs = [0.0; 8];
+            let mut offered = Curve::default();
+            for sequence in first_sequence..8 * BLOCK_LENGTH {
+                let motion = if sequence == first_sequence {
+                    CurveMotion::Joining
+                } else {
+                    CurveMotion::Tracking(current)
+                };
+                let input;
+                [offered, input] = apply_plan(&mut plan, sequence, motion, current);
+                let (position, block) =
+                    (build_position(sequence), (sequence / BLOCK_LENGTH) as usize);
+                if position.is_block_start() {
+                    inputs[block] = input[CENTER];
+                }
+                let [expected] =
+                    position.interpolate_knots(&[inputs[block - 2]], &[inputs[block - 1]]);
+                assert_eq!(
+                    offered,
+                    build_curve(expected.round(), LIMIT_W),
+                    "epoch {sequence}"
+                );
+            }
+            assert_eq!(offered, current);
+        }
+    }
+
+    #[test]
+    fn instance_within_a_block_repeats_the_input_of_its_mixed_block() {
+        let epochs = run_ramp(&mut CurvePlan::default(), 31, 90);
+        for sequence in 3 * BLOCK_LENGTH..90 {
+            let start = build_position(sequence).find_mixed_block().unwrap();
+            let [input, expected] =
+                [sequence, start.sequence].map(|index| epochs[index as usize].1[1]);
+            assert_eq!(input, expected, "epoch {sequence}");
         }
     }
 

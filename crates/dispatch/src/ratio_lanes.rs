@@ -64,7 +64,6 @@ impl CurveRatios {
 pub struct InnerKnots([f64; INNER_KNOT_COUNT]);
 
 impl InnerKnots {
-    pub fn debug(&self, t: &FleetTotals) -> (bool, [i64; 5]) { let c = t.get_curve(); (t.substitute_knots(self).is_some(), from_fn(|i| ((self.0[i] - c[i + 1]) / t.compute_tolerance(c[i + 1]) * 10.0) as i64)) }
     /// Returns those of the offers at `position`, if `self` and `target` are those of the plans around it.
     pub fn interpolate(&self, target: &Self, position: BlockPosition) -> Self {
         Self(position.interpolate_knots(&self.0, &target.0))

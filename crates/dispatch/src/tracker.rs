@@ -20,8 +20,7 @@ const DRAIN_RAMP_TIME: Duration = Duration::from_secs(6);
 const MAX_DRAIN_RAMP_TIME: Duration = Duration::from_secs(48);
 /// The least claim on the slew budget, as a share of the rating per second.
 const MIN_NEEDED_RATE: f64 = 0.008;
-
-/// The longest time for which a [plan](crate::plan) defers the start of a joining site.
+/// The longest time for which a plan defers the start of a joining site: two long blocks at the default period.
 const MAX_DEFERRAL_S: f64 = 12.0;
 
 /// The desired curve, and what determines how soon the site must reach it.
@@ -89,7 +88,8 @@ impl CurveTracker {
     /// Like [`Self::restart_curve`], while the other sites continue their curves.
     pub(crate) fn join_fleet(&mut self, curve: &mut Curve, desired: Curve, input: &BalanceInput) {
         self.restart_curve(curve, desired);
-        self.can_defer_start = input.compute_max_time_to_band_s() + MAX_DEFERRAL_S <= input.get_deadline_s() || crate::knob("JOIN") > 1;
+        self.can_defer_start = input.distance.abs() <= INNER_BAND_PERCENT
+            || input.compute_max_time_to_band_s() + MAX_DEFERRAL_S <= input.get_deadline_s();
     }
 
     pub(crate) fn advance_curve(

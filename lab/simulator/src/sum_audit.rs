@@ -18,12 +18,12 @@ fn compute_key(sum: &EpochSum) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(sum)
 }
 
-/// A curve from ratio consensus may miss each knot by a tenth of the tolerance at that power. All else is exact.
+/// A curve from ratio consensus may miss each inner knot by a tenth of the tolerance at that power. All else is exact.
 fn matches_sum((mut lanes, gateways): Totals, source: TotalsSource, expected: &Totals) -> bool {
     if source == TotalsSource::Ratio {
         let knots = &expected.0[..KNOT_COUNT];
         let rating = knots[KNOT_COUNT - 1].max(-knots[0] / 2);
-        for (lane, knot) in lanes.iter_mut().zip(knots) {
+        for (lane, knot) in lanes.iter_mut().zip(&knots[..KNOT_COUNT - 1]).skip(1) {
             let tolerance = (knot.abs() / 100).max(rating / 10_000);
             if (*lane - knot).abs() <= tolerance / 10 {
                 *lane = *knot;

@@ -31,11 +31,9 @@ impl Controller {
         let is_urgent =
             self.drain_started_at.is_some() || SlowInverter::detect(&self.device).is_some();
         match self.tracker.get_goal_curve() {
-            Some(_) if is_urgent && crate::knob("SLOW") == 2 && self.drain_started_at.is_none() => CurveMotion::Tracking(self.curve),
-            Some(goal) if is_urgent && crate::knob("SLOW") == 3 && self.drain_started_at.is_none() => CurveMotion::Tracking(goal),
             Some(_) if is_urgent => CurveMotion::Urgent,
             Some(goal) => CurveMotion::Tracking(goal),
-            None if !is_urgent && self.tracker.can_defer_start() && crate::knob("JOIN") > 0 => CurveMotion::Joining,
+            None if !is_urgent && self.tracker.can_defer_start() => CurveMotion::Joining,
             None => CurveMotion::Restarted,
         }
     }

@@ -9,7 +9,7 @@ use nexbridge_types::Energy;
 use nexbridge_types::service::TotalsSource;
 use std::collections::VecDeque;
 
-/// A result needs two, and on slow links several later instances have started by the time that one finishes.
+/// A result needs those of the two previous blocks. It may be leased in the next block, and each block may have two.
 const MAX_ESTIMATE_COUNT: usize = 8;
 
 /// What the initiator knows about one instance.
@@ -22,6 +22,14 @@ struct Estimate {
 }
 
 impl Estimate {
+    /// Takes the `capacity` in service in the result of the epoch at `position`.
+    fn handle_capacity(&mut self, position: BlockPosition, capacity: Energy) {
+        let elapsed_count = position.sequence.wrapping_sub(self.start.sequence);
+        if position.term == self.start.term && elapsed_count < self.start.block_length {
+            self.capacity = Some(self.capacity.map_or(capacity, |least| least.min(capacity)));
+        }
+    }
+
     fn compute_knots(&self) -> Option<InnerKnots> {
         Some(self.ratios?.multiply_by_capacity(self.capacity?))
     }
@@ -46,27 +54,23 @@ impl CurveEstimates {
 
     /// Takes this node's ratios at the end of the instance that has begun at `start`.
     pub fn handle_ratios(&mut self, start: BlockPosition, ratios: CurveRatios) {
-        if let Some(estimate) = (self.estimates.iter_mut()).find(|estimate| estimate.start == start) {
+        if let Some(estimate) = (self.estimates.iter_mut()).find(|estimate| estimate.start == start)
+        {
             estimate.ratios = Some(ratios);
         }
     }
 
     /// Replaces the gathered inner knots of `result`, whose epoch is at `position`, unless the ratios' error is too large.
     pub fn replace_curve(&mut self, position: BlockPosition, result: &mut EpochResult) {
-        let sequence = position.sequence;
-        let capacity = result.totals.get_mixed_capacity();
-        for Estimate { start, capacity: least, .. } in &mut self.estimates {
-            if start.term == position.term && sequence.wrapping_sub(start.sequence) < start.block_length {
-                *least = Some(least.map_or(capacity, |least| least.min(capacity)));
-            }
+        for estimate in &mut self.estimates {
+            estimate.handle_capacity(position, result.totals.get_mixed_capacity());
         }
-        let [origin, target] = [2, 1].map(|count| self.find_target(position.find_block_start(count)?));
-        let planned = (origin.zip(target)).map(|(origin, target)| origin.interpolate(&target, position));
-        // While the curves are steady, one instance is enough. So it is after a fault, and where instances outlast a block.
-        let newest = self.estimates.iter().find_map(Estimate::compute_knots).filter(|_| nexbridge_dispatch::knob("NEWEST") > 0);
-        if nexbridge_dispatch::knob("DEBUG") == 2 { eprintln!("DBG {sequence} k{} n{} {:?} planned {:?} newest {:?}", sequence % position.block_length, result.totals.get_site_count(), Vec::from_iter(result.totals.lanes[1..6].iter().map(|l| l / 1000)), planned.map(|k| k.debug(&result.totals)), newest.map(|k| k.debug(&result.totals))); }
-        let mut candidates = planned.iter().chain(&newest);
-        if let Some(totals) = candidates.find_map(|knots| result.totals.substitute_knots(knots)) {
+        let [origin, target] =
+            [2, 1].map(|count| self.find_target(position.find_block_start(count)?));
+        if let Some((origin, target)) = origin.zip(target)
+            && let Some(totals) =
+                (result.totals).substitute_knots(&origin.interpolate(&target, position))
+        {
             (result.totals, result.source) = (totals, TotalsSource::Ratio);
         }
     }

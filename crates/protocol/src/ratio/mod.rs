@@ -22,8 +22,8 @@ use nexbridge_dispatch::ratio_lanes::{
 };
 use nexbridge_dispatch::{MeanOrigin, Offer};
 use nexbridge_push_sum::mixing::Lanes;
-use nexbridge_types::{FleetParameters, Instant};
 use nexbridge_types::manifest::Finish;
+use nexbridge_types::{FleetParameters, Instant};
 use starts::{FastStartTrigger, StartLimiter};
 
 /// A site uses a ratio for this many periods from its instance's start, by when the next one has finished.
@@ -51,13 +51,18 @@ impl RatioConsensus {
     ) {
         let is_diffusing = context.parameters.finish == Finish::Diffuse;
         let position = build_position(id, statement, context.parameters);
-        if nexbridge_dispatch::knob("DEBUG") == 2 { eprintln!("LAT {}", statement.latency_ms); }
         // An epoch starts at most one instance.
         statement.starts_fast_instance = !(is_diffusing && position.is_block_start())
             && self.fast_start_trigger.poll_start(context, statement);
         if is_diffusing && let Basis::Lease(lease) = &mut statement.basis {
             let sequence = lease.result.sequence;
-            (self.curve_estimates).replace_curve(BlockPosition { sequence, ..position }, &mut lease.result);
+            (self.curve_estimates).replace_curve(
+                BlockPosition {
+                    sequence,
+                    ..position
+                },
+                &mut lease.result,
+            );
         }
     }
 
@@ -113,8 +118,8 @@ impl RatioConsensus {
             position,
             mean_origin: controller.map(|site| site.build_mean_origin(started_at, max_age)),
             pace: if is_diffusing {
- Pace::fit_to_block(started_at, timing, position.block_length)
-} else if statement.starts_fast_instance {
+                Pace::fit_to_block(started_at, timing, position.block_length)
+            } else if statement.starts_fast_instance {
                 Pace::select_fastest(started_at, timing)
             } else {
                 Pace::PerEpoch
@@ -122,7 +127,9 @@ impl RatioConsensus {
             includes_gateways: is_diffusing,
         };
         if is_diffusing {
-            let input = self.plan.build_instance_input(position, statement.get_unit(), offer);
+            let input = self
+                .plan
+                .build_instance_input(position, statement.get_unit(), offer);
             self.curve_estimates.handle_start(position);
             let lanes = list_diffused_lanes(parameters);
             (self.diffusion_instances).start_instance(context, start, lanes, &input);
@@ -196,7 +203,11 @@ impl RatioConsensus {
     }
 }
 
-fn build_position(id: EpochId, statement: &Statement, parameters: &FleetParameters) -> BlockPosition {
+fn build_position(
+    id: EpochId,
+    statement: &Statement,
+    parameters: &FleetParameters,
+) -> BlockPosition {
     BlockPosition {
         term: id.rank.0,
         sequence: id.sequence,

@@ -1,4 +1,4 @@
-//! When an instance may start, and when one must be fast.
+//! When an instance may start, and when a fast one must start within a block.
 
 use crate::context::Context;
 use crate::wire::announcement::Statement;
@@ -28,7 +28,7 @@ impl<const PERIOD_COUNT: u32, const BURST_COUNT: u32> RateLimiter<PERIOD_COUNT, 
 /// limit.
 pub type StartLimiter = RateLimiter<5, 16>;
 
-/// A fast instance sends 12 kB per site, so they add at most 0.27 kB/s.
+/// A fast instance of the mean sends 12 kB per site, so they add at most 0.27 kB/s.
 type FastStartLimiter = RateLimiter<90, 4>;
 
 /// Each site that leaves or joins moves the mean at random by its distance over the site count. At distances of 6
@@ -68,9 +68,8 @@ impl FastStartTrigger {
         let is_stale = match context.parameters.finish {
             Finish::Gather => change.sqrt() > f64::from(site_count) / SENSITIVE_SITE_COUNT,
             // One site's balancing power can exceed the error that a curve may have, in a fleet of any size.
-            Finish::Diffuse => site_count < previous_count && nexbridge_dispatch::knob("REMIX") > 0,
+            Finish::Diffuse => site_count < previous_count,
         };
-        statement.is_fleet_active && is_stale
-            && self.limiter.admit_event(context)
+        statement.is_fleet_active && is_stale && self.limiter.admit_event(context)
     }
 }

@@ -44,8 +44,11 @@ impl Simulation<'_> {
     pub fn sample_mean_use(&mut self, mean_use: &mut MeanUse) {
         let (now, scenario) = (self.now, self.scenario);
         let hosts = self.shards.iter().flat_map(Shard::get_hosts);
-        let stopped_ids = BTreeSet::from_iter(hosts.filter(|host| !host.is_running()).map(|host| host.id));
-        let labels = label_components(&self.world.manifest, |sender, _| stopped_ids.contains(&sender));
+        let stopped_ids =
+            BTreeSet::from_iter(hosts.filter(|host| !host.is_running()).map(|host| host.id));
+        let labels = label_components(&self.world.manifest, |sender, _| {
+            stopped_ids.contains(&sender)
+        });
         let mut components = BTreeMap::<_, Component>::new();
         // Sites precede the gateways among the members.
         for (site, label) in scenario.sites.iter().zip(labels) {
