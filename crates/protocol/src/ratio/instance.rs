@@ -38,12 +38,14 @@ pub enum Pace {
 }
 
 impl Pace {
-    /// Returns the pace of an instance that must finish within a block of `block_length` epochs.
+    /// Returns the pace with which an instance finishes within a block of `block_length` epochs, unless the mesh is too
+    /// slow for any timed instance.
     pub fn fit_to_block(started_at: Instant, timing: LeaseTiming, block_length: u32) -> Self {
-        Self::Timed {
-            first_at: started_at + timing.get_lead(),
-            interval: timing.period * block_length / INTERVALS_PER_BLOCK,
+        let mut pace = Self::select_fastest(started_at, timing);
+        if let Self::Timed { interval, .. } = &mut pace {
+            *interval = timing.period * block_length / INTERVALS_PER_BLOCK;
         }
+        pace
     }
 
     /// Returns the fastest pace for a mesh with `timing`. A timed instance begins once the epoch of `started_at` has
