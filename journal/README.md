@@ -107,6 +107,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Start-up of many sites on one machine](start-up.md)
 - [Manifest changes travel as a log of signed differences](manifest-updates.md)
 - [Large revisions, chunks and checkpoints](large-revisions.md)
+- [Relinks, repairs and growth of a running mesh](mesh-repair.md)
 - [An exact diameter from bit-parallel searches, and random repair links](topology-check.md)
 - [Children end through a watchdog, and restarts wait for the drain](process-supervision.md)
 

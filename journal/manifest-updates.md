@@ -52,10 +52,9 @@ key, and both files appeared once there was room.
 
 ## Catching up without losing epochs
 
-A node whose link indexes change leaves its open epochs, which then have no total. After a partition with ten revisions, the stale
+A node whose link indexes changed left its open epochs, which then had no total. After a partition with ten revisions, the stale
 sites applied one per round trip, and on mobile links the fleet had no result for the whole 5 to 9 s. The independent check
 missed P1's deadline that way in 3 of 9 runs. A change of a neighbor's ratings did the same, although it moves no index.
 
-Links are now rebuilt only if a neighbor's id or key changes, and a node that knows of a newer revision defers that for up to 5 s, as it
-already does for a handover. Other revisions, such as a revoked operator key, do not wait. Remapping the indexes inside open gathers would
-lose no epoch at all, but would have to enter their model check; it was not built.
+A node that knows of a newer revision therefore defers a change of its links for up to 5 s, as it already does for a handover. Other revisions,
+such as a revoked operator key, do not wait. [Stable indexes](mesh-repair.md) have since removed the loss of epochs altogether.

@@ -30,7 +30,7 @@ struct StatusArguments {
     connection: ConnectionArguments,
 }
 
-/// Exits with 1 if the gateway has no figures, a link is dead, or a site is weak.
+/// Exits with 1 if the gateway has no figures, a link is dead, or a site is weak or stranded.
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let Command::Status(arguments) = arguments.command;
     let (client, index, status) = arguments.connection.select_gateway()?;
@@ -39,8 +39,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         println!("{}", serde_json::to_string_pretty(&mesh)?);
     } else if let Some(summary) = &mesh.summary {
         let unreachable_count = status.unreachable_site_count.unwrap_or(status.site_count);
+        let pending = match status.pending_site_count {
+            0 => String::new(),
+            count => format!(", and {count} are pending"),
+        };
         println!(
-            "Gateway {} reaches {} of {} sites; figures {:.0} s old",
+            "Gateway {} reaches {} of {} sites{pending}; figures {:.0} s old",
             status.gateway,
             status.site_count.saturating_sub(unreachable_count),
             status.site_count,
@@ -53,7 +57,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             status.gateway
         );
     }
-    let is_healthy = (mesh.summary).is_some_and(|summary| summary.dead_link_count == 0);
+    let is_healthy = (mesh.summary)
+        .is_some_and(|summary| summary.dead_link_count + summary.stranded_site_count == 0);
     Ok(ExitCode::from(u8::from(
         !is_healthy || mesh.weak_site_count > 0,
     )))
@@ -84,6 +89,11 @@ fn format_mesh(mesh: &MeshStatus, summary: &MeshSummary) -> Vec<String> {
             );
         }
     };
+    add_table(
+        "Stranded sites: running, but without a path through the mesh",
+        mesh.stranded_site_ids.iter().map(u32::to_string).collect(),
+        summary.stranded_site_count,
+    );
     add_table(
         "Link            State",
         mesh.faulty_links.iter().map(format_link).collect(),

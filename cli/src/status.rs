@@ -4,8 +4,7 @@ use crate::limit::describe_terms;
 use anyhow::Result;
 use nexbridge_api::quantity::{format_quantity, format_time};
 use nexbridge_api::{
-    BalancingState, Control, OutageCause, OutageList, SettlementProgress, Severity, Status,
-    get_variant_name,
+    BalancingState, Control, OutageList, SettlementProgress, Severity, Status, get_variant_name,
 };
 use nexbridge_gateway::view::NEVER_MS;
 use nexbridged::gateway::ConnectionArguments;
@@ -107,9 +106,16 @@ fn format_status(status: &Status) -> Vec<String> {
             format!("protocol level {}", status.protocol_level),
         ])
         .collect();
-    let unreachable = status
-        .unreachable_site_count
-        .zip(status.unreachable_capacity_wh);
+    let pending = (status.pending_site_count > 0).then(|| {
+        let capacity = format_quantity(status.pending_capacity_wh, "Wh");
+        let count = status.pending_site_count;
+        (
+            "Pending",
+            Some(format!(
+                "{count} more sites, {capacity}, have never connected"
+            )),
+        )
+    });
     let balancing = match status.balancing {
         BalancingState::Unknown => None,
         BalancingState::Idle => Some("idle until the next setpoint".into()),
@@ -147,10 +153,10 @@ fn format_status(status: &Status) -> Vec<String> {
         ),
         (
             "Unreachable",
-            unreachable.map(|(count, capacity_wh)| {
+            status.count_lost_sites().map(|(count, capacity_wh)| {
                 format!(
                     "{count} of {} sites, {}",
-                    status.site_count,
+                    status.site_count - status.pending_site_count,
                     format_quantity(capacity_wh, "Wh")
                 )
             }),
@@ -204,7 +210,10 @@ fn format_status(status: &Status) -> Vec<String> {
         ),
         (
             "Settlement",
-            Some(format_settlement(&status.settlement, status.site_count)),
+            Some(format_settlement(
+                &status.settlement,
+                status.site_count - status.pending_site_count,
+            )),
         ),
         ("Versions", Some(versions.join(", "))),
     ];
@@ -216,7 +225,7 @@ fn format_status(status: &Status) -> Vec<String> {
         let (terms, state) = (describe_terms(&held.limit), get_variant_name(held.state));
         ("Limit", Some(format!("{terms}: {state}")))
     });
-    (alarms.chain(rows).chain(limits))
+    (alarms.chain(rows).chain(pending).chain(limits))
         .map(|(name, value)| format!("{name:<15} {}", value.as_deref().unwrap_or("unknown")))
         .collect()
 }
@@ -265,11 +274,7 @@ fn format_outages(list: &OutageList) -> Vec<String> {
             } else {
                 "unreachable"
             },
-            match outage.cause {
-                OutageCause::Maintenance => "maintenance",
-                OutageCause::Fault => "fault",
-                OutageCause::Outdated => "outdated",
-            },
+            &get_variant_name(outage.cause),
             &format_time(outage.since_ms),
             &(format_quantity(outage.capacity_wh, "Wh") + note),
         ])

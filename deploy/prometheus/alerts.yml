@@ -25,7 +25,8 @@ groups:
 
       - alert: NexbridgeCapacityUnreachable
         expr: >-
-          max by (job) (nexbridge_unreachable_capacity_joules / nexbridge_capacity_joules
+          max by (job) ((nexbridge_unreachable_capacity_joules - nexbridge_pending_capacity_joules)
+          / (nexbridge_capacity_joules - nexbridge_pending_capacity_joules)
           and nexbridge_holds_command == 1) > 0.05
         for: 1m
         labels: { severity: warning }
@@ -38,6 +39,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the links between reachable nodes are dead. Run `nexbridge mesh status`."
+
+      - alert: NexbridgeSitesStranded
+        expr: max by (job) (nexbridge_stranded_sites and nexbridge_holds_command == 1) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} running sites have no path through the mesh. Run `nexbridge fleet relink --repair`."
 
       - alert: NexbridgeSinglePointOfFailure
         expr: max by (job) (nexbridge_cut_points and nexbridge_holds_command == 1) > 0

@@ -13,11 +13,25 @@ tests:
       - { series: 'nexbridge_shortfall_persistent{job="nexbridge",instance="g1"}', values: 1x10 }
       - { series: 'nexbridge_capacity_joules{job="nexbridge",instance="g1"}', values: 100x10 }
       - { series: 'nexbridge_unreachable_capacity_joules{job="nexbridge",instance="g1"}', values: 90x10 }
+      - { series: 'nexbridge_pending_capacity_joules{job="nexbridge",instance="g1"}', values: 0x10 }
+      - { series: 'nexbridge_stranded_sites{job="nexbridge",instance="g1"}', values: 9x10 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - { labels: '{alertname="NexbridgeGatewayDown",instance="g1"}', value: 1 }
+
+  - name: pending sites raise no alert
+    interval: 1m
+    input_series:
+      - { series: 'nexbridge_holds_command{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_capacity_joules{job="nexbridge",instance="g0"}', values: 220x10 }
+      - { series: 'nexbridge_unreachable_capacity_joules{job="nexbridge",instance="g0"}', values: 190x10 }
+      - { series: 'nexbridge_pending_capacity_joules{job="nexbridge",instance="g0"}', values: 190x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
 
   - name: a fleet without running gateways holds no command
     interval: 1m
@@ -37,6 +51,8 @@ tests:
       - { series: 'nexbridge_shortfall_persistent{job="nexbridge",instance="g0"}', values: 1x10 }
       - { series: 'nexbridge_capacity_joules{job="nexbridge",instance="g0"}', values: 100x10 }
       - { series: 'nexbridge_unreachable_capacity_joules{job="nexbridge",instance="g0"}', values: 6x10 }
+      - { series: 'nexbridge_pending_capacity_joules{job="nexbridge",instance="g0"}', values: 0x10 }
+      - { series: 'nexbridge_stranded_sites{job="nexbridge",instance="g0"}', values: 1x10 }
       - { series: 'nexbridge_links{job="nexbridge",instance="g0"}', values: 62x10 }
       - { series: 'nexbridge_dead_links{job="nexbridge",instance="g0"}', values: 9x10 }
       - { series: 'nexbridge_cut_points{job="nexbridge",instance="g0"}', values: 1x10 }
@@ -49,6 +65,7 @@ tests:
           - { labels: '{alertname="NexbridgeShortfall"}', value: 1 }
           - { labels: '{alertname="NexbridgeCapacityUnreachable"}', value: 1 }
           - { labels: '{alertname="NexbridgeLinksDead"}', value: 1 }
+          - { labels: '{alertname="NexbridgeSitesStranded"}', value: 1 }
           - { labels: '{alertname="NexbridgeSinglePointOfFailure"}', value: 1 }
           - { labels: '{alertname="NexbridgeSettlementDelayed"}', value: 1 }
           - { labels: '{alertname="NexbridgeSetpointsForbidden"}', value: 1 }

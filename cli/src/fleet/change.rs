@@ -1,12 +1,15 @@
 //! The `nexbridge fleet` commands that sign, publish and export revisions of the manifest.
 
+use super::link_warnings::warn_about_links;
+use super::live_state::load_live_state;
 use super::{DirectoryArgument, parse_public_key};
 use anyhow::{Context, Result, ensure};
 use nexbridge_api::Status;
 use nexbridge_client::GatewayClient;
+use nexbridge_fleet::address::Connectivity;
 use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::build::FIRST_REVISION;
-use nexbridge_fleet::change::{Change, list_underconnected_sites};
+use nexbridge_fleet::change::Change;
 use nexbridge_fleet::enrollment::read_enrollment;
 use nexbridge_fleet::host::remove_retired_nodes;
 use nexbridge_fleet::price::parse_price;
@@ -18,8 +21,10 @@ use nexbridge_settlement::Schedule;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::DEFAULT_EPOCH_PERIOD_MS;
 use nexbridge_types::{FleetTime, Member, NodeId};
+use nexbridged::connectivity::IpVersionArgument;
 use nexbridged::gateway::ConnectionArguments;
 use nexbridged::ratings::RatingArguments;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 /// The fleet time in a status may lag a correct clock by this much.
@@ -29,18 +34,25 @@ const PUBLISHED_REVISION_FILE_NAME: &str = "published-revision";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Add sites or gateways from their enrollment requests, in one revision
-    Add {
-        /// The files from `nexbridge site init`
-        #[arg(required = true, value_name = "REQUEST")]
-        requests: Vec<PathBuf>,
-        #[command(flatten)]
-        options: ChangeOptions,
-    },
     /// Replace a member's key and address with those of a new enrollment request
     Rekey {
         /// The file from `nexbridge site init`, with the member's id and ratings
         request: PathBuf,
+        #[command(flatten)]
+        options: ChangeOptions,
+    },
+    /// Replace a member's address, and keep its key
+    SetAddress {
+        /// A site id, or a gateway such as g0
+        id: NodeId,
+        /// An IP address or a host name, with the UDP port
+        #[arg(value_name = "HOST:PORT", required_unless_present = "none")]
+        address: Option<String>,
+        /// The site only connects outward from now on
+        #[arg(long, conflicts_with = "address")]
+        none: bool,
+        #[command(flatten)]
+        versions: IpVersionArgument,
         #[command(flatten)]
         options: ChangeOptions,
     },
@@ -132,12 +144,28 @@ pub struct ChangeOptions {
 
 pub fn run(command: Command) -> Result<()> {
     match command {
-        Command::Add { requests, options } => {
-            let members = requests.iter().map(|path| read_enrollment(path));
-            commit_change(Change::Add(members.collect::<Result<_>>()?), &options)
-        }
         Command::Rekey { request, options } => {
             commit_change(Change::Rekey(read_enrollment(&request)?), &options)
+        }
+        Command::SetAddress {
+            id,
+            address,
+            versions,
+            options,
+            ..
+        } => {
+            let authority = Authority::open(&FleetDirectory::new(&options.connection.fleet))?;
+            let member = authority.get_manifest().find_member(id);
+            let ip_versions = versions
+                .ip_versions
+                .or(member.and_then(|member| member.ip_versions));
+            let connectivity = Connectivity::resolve_address(address.as_deref(), ip_versions)?;
+            if let Some((host_name, address)) =
+                connectivity.host_name.as_ref().zip(connectivity.address)
+            {
+                println!("{host_name} has the address {}.", address.ip());
+            }
+            commit_locked_change(authority, Change::SetAddress(id, connectivity), &options)
         }
         Command::SetRatings {
             id,
@@ -226,7 +254,7 @@ fn upgrade_manifest(
         "the manifest already has a throughput price of {} per kWh; change it with `nexbridge prices set`",
         signed_price as f64 / 1e6
     );
-    authority.export_site_manifests()?;
+    authority.export_site_manifests(|_| true)?;
     let revision = authority.get_manifest().parameters.revision;
     if needs_upgrade {
         println!("Signed revision {revision}, which has the current format.");
@@ -253,12 +281,24 @@ pub fn commit_locked_change(
     change: Change,
     options: &ChangeOptions,
 ) -> Result<()> {
+    if change.may_change_links() {
+        load_live_state(&mut authority, options)?;
+    }
+    commit_live_change(&mut authority, change, options)
+}
+
+/// For a caller that has given `authority` the live state.
+pub fn commit_live_change(
+    authority: &mut Authority,
+    change: Change,
+    options: &ChangeOptions,
+) -> Result<()> {
     // Invalid connection options must fail before anything is signed.
     let client = (!options.no_publish)
         .then(|| options.connection.create_client())
         .transpose()?;
     let state = match &client {
-        Some(client) => check_gateway_revisions(&authority, client)?,
+        Some(client) => check_gateway_revisions(authority, client)?,
         None => None,
     };
     let old_manifest = authority.get_manifest().clone();
@@ -273,25 +313,24 @@ pub fn commit_locked_change(
         update.added_links.len(),
         update.removed_links.len()
     );
-    for (id, degree) in list_underconnected_sites(&old_manifest, authority.get_manifest())? {
-        eprintln!(
-            "warning: the neighbor count of site {id} falls to {degree}, which weakens its privacy, \
-             because too few sites have an address and a free link"
-        );
+    if change.may_change_links() {
+        warn_about_links(
+            &old_manifest,
+            authority.get_manifest(),
+            authority.get_live_state(),
+        )?;
     }
     let changed_ids = match change {
         Change::Add(members) => members.iter().map(|member| member.id).collect(),
-        Change::Rekey(Member { id, .. }) | Change::SetRatings(id, _) => vec![id],
-        _ => Vec::new(),
+        Change::Rekey(Member { id, .. }) | Change::SetRatings(id, _) => [id].into(),
+        _ => BTreeSet::new(),
     };
-    for id in changed_ids {
-        export_node_manifest(&authority, id)?;
-    }
+    export_node_manifests(authority, changed_ids, &options.connection)?;
     if let Some(state) = state {
-        correct_revision_time(&mut authority, state, &options.connection)?;
+        correct_revision_time(authority, state, &options.connection)?;
     }
     match client {
-        Some(client) => publish_updates(&authority, &client, &options.connection),
+        Some(client) => publish_updates(authority, &client, &options.connection),
         None => Ok(()),
     }
 }
@@ -395,6 +434,25 @@ pub fn publish_signed_revisions(
         return Ok(());
     }
     publish_updates(authority, &client, connection)
+}
+
+fn export_node_manifests(
+    authority: &Authority,
+    mut ids: BTreeSet<NodeId>,
+    connection: &ConnectionArguments,
+) -> Result<()> {
+    let site_count = ids.iter().filter(|id| !id.is_gateway()).count();
+    if site_count > super::MAX_LISTED_COUNT {
+        authority.export_site_manifests(|id| ids.contains(&id))?;
+        let directory = connection.fleet.join("manifests");
+        println!(
+            "The manifests of the {site_count} sites are {}/ID.manifest.",
+            directory.display()
+        );
+        ids.retain(|id| id.is_gateway());
+    }
+    ids.into_iter()
+        .try_for_each(|id| export_node_manifest(authority, id))
 }
 
 fn export_node_manifest(authority: &Authority, id: NodeId) -> Result<()> {

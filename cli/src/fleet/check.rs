@@ -1,6 +1,8 @@
 //! `nexbridge fleet check`.
 
+use super::format_list;
 use anyhow::ensure;
+use nexbridge_fleet::topology::endpoint::{Endpoint, list_impossible_links, map_endpoints};
 use nexbridge_fleet::topology::{
     MAX_DEGREE, MIN_DEGREE, TopologyReport, has_local_defects, propose_links,
 };
@@ -8,11 +10,8 @@ use nexbridge_fleet::{FleetDirectory, read_current_manifest};
 use nexbridge_tables::{Link, read_links, read_sites, write_links};
 use nexbridge_types::{Manifest, NodeId};
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-
-const MAX_LISTED_COUNT: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,27 +24,28 @@ pub struct Arguments {
 }
 
 struct Mesh {
-    addresses: BTreeMap<NodeId, Option<SocketAddr>>,
+    endpoints: BTreeMap<NodeId, Endpoint>,
+    /// Those between sites that can work.
     links: Vec<Link>,
+    impossible_links: Vec<(Link, &'static str)>,
+}
+
+fn format_link(&(a, b): &Link) -> String {
+    format!("{a}-{b}")
 }
 
 fn load_mesh(path: &Path) -> anyhow::Result<Mesh> {
     let directory = FleetDirectory::new(path);
     if directory.get_manifest_path().exists() {
-        let Manifest {
-            parameters,
-            members,
-            mut links,
-            ..
-        } = read_current_manifest(&directory.get_manifest_path())?;
-        println!("Revision:    {}", parameters.revision);
-        links.retain(|link| !link.1.is_gateway());
+        let manifest = read_current_manifest(&directory.get_manifest_path())?;
+        println!("Revision:    {}", manifest.parameters.revision);
+        let endpoints = map_endpoints(&manifest.members);
+        let links = (manifest.links.iter().copied())
+            .filter(|(a, b)| !b.is_gateway() && endpoints[a].can_link_to(endpoints[b]));
         return Ok(Mesh {
-            addresses: members
-                .iter()
-                .map(|member| (member.id, member.address))
-                .collect(),
-            links,
+            links: links.collect(),
+            impossible_links: list_impossible_links(&manifest, &manifest.links),
+            endpoints,
         });
     }
     let (ids, links): (Vec<_>, _) = if path.is_dir() {
@@ -59,29 +59,39 @@ fn load_mesh(path: &Path) -> anyhow::Result<Mesh> {
         ensure!(!links.is_empty(), "{} lists no links", path.display());
         (links.iter().flat_map(|&(a, b)| [a, b]).collect(), links)
     };
-    // CSV files have no addresses, so every site is taken to be reachable.
-    let address = Some(SocketAddr::from(([127, 0, 0, 1], 0)));
     Ok(Mesh {
-        addresses: ids.into_iter().map(|id| (id, address)).collect(),
+        endpoints: ids
+            .into_iter()
+            .map(|id| (id, Endpoint::UNRESTRICTED))
+            .collect(),
         links,
+        impossible_links: Vec::new(),
     })
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Mesh {
-        addresses,
+        endpoints,
         mut links,
+        impossible_links,
     } = load_mesh(&arguments.path)?;
-    let ids = || addresses.keys().copied();
+    let ids = || endpoints.keys().copied();
     let report = TopologyReport::new(ids(), &links)?;
     print_report(&report);
-    if report.is_healthy() {
-        println!("The mesh meets all requirements.");
+    if let Some((_, obstacle)) = impossible_links.first() {
+        let links = impossible_links.iter().map(|(link, _)| format_link(link));
+        println!("Cannot work: {}, because {obstacle}", format_list(links));
+    }
+    let is_healthy = report.is_healthy() && impossible_links.is_empty();
+    if is_healthy {
+        println!(
+            "The mesh meets all requirements. `nexbridge mesh status` shows which links work."
+        );
     } else {
-        let proposed = propose_links(ids(), &links, |id| addresses[&id])?;
+        let proposed = propose_links(&endpoints, &links)?;
         println!(
             "\nProposed:    {}",
-            format_list(&proposed, |(a, b)| format!("{a}-{b}"))
+            format_list(proposed.iter().map(format_link))
         );
         if !proposed.is_empty() {
             links.extend(proposed);
@@ -92,7 +102,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if let Some(path) = &arguments.output {
         write_links(path, &links)?;
     }
-    Ok(ExitCode::from(u8::from(!report.is_healthy())))
+    Ok(ExitCode::from(u8::from(!is_healthy)))
 }
 
 fn print_report(report: &TopologyReport) {
@@ -109,11 +119,11 @@ fn print_report(report: &TopologyReport) {
     println!("Degrees:     {}", degrees.join(", "));
     println!(
         "  below {MIN_DEGREE}:   {}",
-        format_list(&report.low_degree_sites, NodeId::to_string)
+        format_list(&report.low_degree_sites)
     );
     println!(
         "  above {MAX_DEGREE}:   {}",
-        format_list(&report.high_degree_sites, NodeId::to_string)
+        format_list(&report.high_degree_sites)
     );
     println!("Components:  {}", report.component_count);
     println!(
@@ -121,26 +131,16 @@ fn print_report(report: &TopologyReport) {
         report.diameter.hop_count,
         report.get_diameter_limit()
     );
-    println!(
-        "Cut points:  {}",
-        format_list(&report.cut_points, NodeId::to_string)
-    );
-}
-
-fn format_list<T>(items: &[T], format_item: impl Fn(&T) -> String) -> String {
-    let listed: Vec<_> = items
-        .iter()
-        .take(MAX_LISTED_COUNT)
-        .map(format_item)
-        .collect();
-    match items.len() {
-        0 => "0".into(),
-        count @ ..=MAX_LISTED_COUNT => format!("{count} ({})", listed.join(" ")),
-        count => format!("{count} ({} ...)", listed.join(" ")),
-    }
+    println!("Cut points:  {}", format_list(&report.cut_points));
 }
 
 pub fn warn_about_topology(manifest: &Manifest, directory: &FleetDirectory) -> anyhow::Result<()> {
+    if let Some((link, obstacle)) = list_impossible_links(manifest, &manifest.links).first() {
+        eprintln!(
+            "warning: link {} cannot work: {obstacle}",
+            format_link(link)
+        );
+    }
     if has_local_defects(
         manifest.members.iter().map(|member| member.id),
         &manifest.links,

@@ -1,11 +1,15 @@
 //! `nexbridge fleet`.
 
+mod add;
 mod change;
 mod check;
 mod host;
 mod init;
 mod levels;
+mod link_warnings;
+mod live_state;
 mod rejoin;
+mod relink;
 mod restart;
 mod retire;
 mod retire_gateway;
@@ -16,6 +20,8 @@ use nexbridge_fleet::FleetDirectory;
 use nexbridge_types::keys::SignerKey;
 use std::path::PathBuf;
 use std::process::ExitCode;
+
+const MAX_LISTED_COUNT: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,6 +47,10 @@ enum Command {
     Activate(levels::ActivateArguments),
     /// Set the fleet time to this machine's clock, for the intervals that have not ended
     SetTime(set_time::Arguments),
+    /// Add sites or gateways from their enrollment requests, in one revision
+    Add(add::Arguments),
+    /// Add, remove or repair links, in one revision
+    Relink(relink::Arguments),
     #[command(flatten)]
     Change(change::Command),
     /// Remove a gateway, or a site once it has settled its last interval, and relink its neighbors
@@ -72,10 +82,28 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Wait(arguments) => restart::wait_for_nodes(arguments)?,
         Command::Versions(connection) => levels::print_versions(&connection)?,
         Command::Activate(arguments) => levels::activate_level(&arguments)?,
+        Command::Add(arguments) => add::run(arguments)?,
+        Command::Relink(arguments) => relink::run(arguments)?,
         Command::Change(command) => change::run(command)?,
         Command::Retire(arguments) => retire::run(arguments)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the number of `items`, and the first ones.
+pub fn format_list(items: impl IntoIterator<Item = impl ToString>) -> String {
+    let mut items = items.into_iter();
+    let listed = Vec::from_iter(
+        items
+            .by_ref()
+            .take(MAX_LISTED_COUNT)
+            .map(|item| item.to_string()),
+    );
+    match listed.len() + items.count() {
+        0 => "0".into(),
+        count @ ..=MAX_LISTED_COUNT => format!("{count} ({})", listed.join(" ")),
+        count => format!("{count} ({} ...)", listed.join(" ")),
+    }
 }
 
 fn parse_public_key(text: &str) -> Result<SignerKey, &'static str> {

@@ -57,6 +57,9 @@ pub struct Arguments {
     /// With --random-faults, set, lower, raise and clear a cap on circulating power, with ideal or imperfect inverters
     #[arg(long, requires = "random_faults", conflicts_with_all = ["settlement", "large_fleets", "inverters", "commands"])]
     limits: bool,
+    /// With --random-faults, with or without --settlement, move links in revisions of the manifest
+    #[arg(long, requires = "random_faults", conflicts_with_all = ["long_intervals", "inlets", "large_fleets", "diffuse", "inverters", "commands", "limits"])]
+    relinks: bool,
     /// The outcome does not depend on it [default: one per core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
@@ -79,19 +82,23 @@ pub(super) fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>> {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     configure_threads(arguments.threads.map(usize::from))?;
+    // Every simulated node logs each stop and revision.
+    if (arguments.commands || arguments.relinks) && std::env::var_os("NEXBRIDGE_LOG").is_none() {
+        log::set_max_level(log::LevelFilter::Error);
+    }
     let campaign = if arguments.long_intervals {
         Campaign::LongSettlement
     } else if arguments.inlets {
         Campaign::Inlets
+    } else if arguments.relinks && arguments.settlement {
+        Campaign::SettlementRelinks
+    } else if arguments.relinks {
+        Campaign::Relinks
     } else if arguments.settlement {
         Campaign::Settlement
     } else if arguments.inexact_timers {
         Campaign::Timers
     } else if arguments.commands {
-        // Every simulated node logs each stop and revision.
-        if std::env::var_os("NEXBRIDGE_LOG").is_none() {
-            log::set_max_level(log::LevelFilter::Error);
-        }
         Campaign::Commands
     } else if arguments.limits {
         Campaign::Limits

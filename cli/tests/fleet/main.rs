@@ -12,6 +12,7 @@ mod ledger;
 mod lifecycle;
 mod limits;
 mod mesh;
+mod mesh_changes;
 mod owner;
 mod pool;
 mod prices;

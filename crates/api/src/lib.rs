@@ -270,6 +270,12 @@ pub struct Status {
     pub unreachable_site_count: Option<u32>,
     /// The nameplate capacity of the unreachable sites.
     pub unreachable_capacity_wh: Option<i64>,
+    /// The unreachable sites that have never connected, which is no fault.
+    #[serde(default)]
+    pub pending_site_count: u32,
+    /// Their nameplate capacity.
+    #[serde(default)]
+    pub pending_capacity_wh: i64,
     /// The ratings of the unreachable sites and batteries that may still deliver power: they have no watchdog,
     /// it has not expired, or they are ramping to 0 W. Null until the sites are identified.
     pub uncontrolled_w: Option<i64>,
@@ -307,6 +313,14 @@ pub struct Status {
 }
 
 impl Status {
+    /// Returns the number and the capacity in Wh of the unreachable sites that are not pending.
+    pub fn count_lost_sites(&self) -> Option<(u32, i64)> {
+        Some((
+            (self.unreachable_site_count?).saturating_sub(self.pending_site_count),
+            (self.unreachable_capacity_wh?).saturating_sub(self.pending_capacity_wh),
+        ))
+    }
+
     /// Returns the index and the status of the gateway that describes the fleet best. Unless that gateway
     /// holds the command, it may have missed the newest setpoint, which then comes from another one.
     pub fn select_best(statuses: &[Self]) -> Option<(usize, Self)> {
@@ -340,6 +354,8 @@ pub enum OutageCause {
     Fault,
     /// The release of the site lacks the fleet's protocol level.
     Outdated,
+    /// The site has never connected.
+    Pending,
 }
 
 /// A site that is unreachable, or reachable but not in service.
@@ -398,6 +414,8 @@ pub enum EventKind {
     SitesOutOfService,
     SitesInService,
     SitesOutdated,
+    SitesPending,
+    SitesStranded,
     LimitChanged,
     LimitDelivered,
     BalancingCapped,

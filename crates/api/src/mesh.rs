@@ -7,6 +7,8 @@ use utoipa::ToSchema;
 pub struct MeshSummary {
     /// The time since the gateway has received the figures. It asks the sites every 30 s.
     pub age_s: f64,
+    /// The revision whose members and links the figures cover.
+    pub manifest_revision: u64,
     /// The links of the manifest between reachable nodes.
     pub link_count: u32,
     /// Those that both ends report as down for at least 10 s.
@@ -17,6 +19,8 @@ pub struct MeshSummary {
     pub single_link_site_count: u32,
     /// Sites whose failure would cut other sites off from all gateways.
     pub cut_point_count: u32,
+    /// Unreachable sites that are running, since they poll this gateway. It follows the polls at once.
+    pub stranded_site_count: u32,
     /// The hops from the nearest gateway to the farthest site.
     pub depth: u32,
 }
@@ -84,4 +88,8 @@ pub struct MeshStatus {
     pub weak_site_count: u32,
     /// By the number of dependent sites, most first, and then by that of usable links, fewest first.
     pub weak_sites: Vec<WeakSite>,
+    /// Sorted, pending sites included.
+    pub unreachable_site_ids: Vec<u32>,
+    /// Those of them that are running, sorted.
+    pub stranded_site_ids: Vec<u32>,
 }

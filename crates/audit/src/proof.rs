@@ -162,6 +162,9 @@ impl Claim {
                 });
             }
         }
+        // After a change of the links, their indexes do not ascend with the peers' ids.
+        masks.sort_by_key(|(peer, _)| *peer);
+        children.sort_by_key(|child| child.peer);
         let bit_count = self.request.subject.get_bit_count();
         let carry = (remainder.value + (1 << (bit_count - 1))) >> bit_count;
         remainder.value -= carry << bit_count;

@@ -6,6 +6,7 @@
 #[macro_use]
 pub mod output;
 
+pub mod connectivity;
 pub mod gateway;
 mod iec104;
 mod launch;

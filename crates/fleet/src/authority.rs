@@ -3,6 +3,7 @@
 use crate::FleetDirectory;
 use crate::change::Change;
 use crate::files::{read_manifest, read_secret_key, write_manifest, write_node_manifest};
+use crate::topology::LiveState;
 use crate::update::{MAX_UPDATE_LENGTH, ManifestUpdate, UpdateLog, encode_update};
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_types::manifest::RevisionRecord;
@@ -18,6 +19,7 @@ pub struct Authority {
     secret: SecretKey,
     manifest: Manifest,
     log: UpdateLog,
+    live_state: LiveState,
     _lock: File,
 }
 
@@ -89,6 +91,7 @@ impl Authority {
             secret,
             manifest,
             log,
+            live_state: LiveState::default(),
             _lock: lock,
         };
         if authority.log.revision > file_revision {
@@ -101,6 +104,15 @@ impl Authority {
         &self.manifest
     }
 
+    /// Makes later changes prefer live sites as neighbors.
+    pub fn set_live_state(&mut self, live_state: LiveState) {
+        self.live_state = live_state;
+    }
+
+    pub fn get_live_state(&self) -> &LiveState {
+        &self.live_state
+    }
+
     /// Like [`Self::commit_change_at`], with the wall clock in place of the fleet time.
     pub fn commit_change(&mut self, change: &Change) -> Result<ManifestUpdate> {
         let time_ms = UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
@@ -109,7 +121,7 @@ impl Authority {
 
     /// Signs and stores the next revision. The running fleet learns it through `publish_updates`.
     pub fn commit_change_at(&mut self, change: &Change, time: FleetTime) -> Result<ManifestUpdate> {
-        let mut next = change.derive_manifest(&self.manifest)?;
+        let mut next = change.derive_live_manifest(&self.manifest, &self.live_state)?;
         next.revisions.push(RevisionRecord {
             revision: next.parameters.revision,
             time,
@@ -148,12 +160,12 @@ impl Authority {
         Ok(path)
     }
 
-    /// Replaces the manifest file of every site.
-    pub fn export_site_manifests(&self) -> Result<()> {
+    /// Replaces the manifest file of every site that `is_selected` accepts.
+    pub fn export_site_manifests(&self, is_selected: impl Fn(NodeId) -> bool + Sync) -> Result<()> {
         self.directory.create_subdirectories(&["manifests"])?;
         let excerpts = self.manifest.build_node_manifests().into_par_iter();
         excerpts
-            .filter(|excerpt| !excerpt.member.id.is_gateway())
+            .filter(|excerpt| !excerpt.member.id.is_gateway() && is_selected(excerpt.member.id))
             .try_for_each(|excerpt| {
                 let path = self.directory.get_node_manifest_path(excerpt.member.id);
                 write_node_manifest(&path, &Signed::new(excerpt, &self.secret))

@@ -1,5 +1,6 @@
 //! Builds the first revision of a manifest. No I/O and no randomness.
 
+use crate::topology::endpoint::list_endpoints;
 use crate::topology::entry_sites::{add_entry_sites, enable_inlets};
 use crate::topology::graph::Graph;
 use crate::topology::list_link_peers;
@@ -58,7 +59,7 @@ pub fn build_manifest(
     members.sort_unstable_by_key(|member| member.id);
     let graph = Graph::new(members.iter().map(|member| member.id), site_links)?;
     let mut links: Vec<_> = site_links.iter().map(|&(a, b)| order_link(a, b)).collect();
-    attach_gateways(&graph, &members, &mut links);
+    attach_gateways(&graph, &members, &mut links, |_| true);
 
     let digest = blake3::derive_key("nexbridge v1 fleet id", &authority_key.0);
     let mut parameters = FleetParameters {
@@ -91,11 +92,13 @@ pub fn build_manifest(
     Ok(manifest)
 }
 
-/// Adds the missing links from each gateway to entry sites and other gateways, and sorts `links`.
+/// Adds the missing links from each gateway to entry sites and other gateways, and sorts `links`. A new entry
+/// site's link can work, and `is_allowed` accepts it.
 pub(crate) fn attach_gateways(
     graph: &Graph,
     members: &[Member],
     links: &mut Vec<(NodeId, NodeId)>,
+    is_allowed: impl Fn((NodeId, NodeId)) -> bool,
 ) {
     let gateways = &members[graph.ids.len()..];
     let list_entry_sites = |gateway: &Member| {
@@ -103,7 +106,11 @@ pub(crate) fn attach_gateways(
         peers.filter_map(|peer| graph.find_vertex(peer)).collect()
     };
     let mut entry_sites: Vec<_> = gateways.iter().map(list_entry_sites).collect();
-    add_entry_sites(graph, &mut entry_sites);
+    let endpoints = list_endpoints(members);
+    add_entry_sites(graph, &mut entry_sites, &|index, vertex| {
+        endpoints[vertex].can_link_to(endpoints[graph.ids.len() + index])
+            && is_allowed((graph.ids[vertex], gateways[index].id))
+    });
     for (index, gateway) in gateways.iter().enumerate() {
         links.extend((entry_sites[index].iter()).map(|&vertex| (graph.ids[vertex], gateway.id)));
         links.extend(gateways[..index].iter().map(|other| (other.id, gateway.id)));

@@ -1,14 +1,22 @@
-//! Derives the next revision of a manifest from a change of membership, keys or ratings. No I/O.
+//! Derives the next revision of a manifest from a change of members, links, keys or ratings. No I/O.
+
+mod links;
+mod repair;
+
+pub use links::{
+    LinkChanges, list_overconnected_sites, list_unanchored_sites, list_underconnected_sites,
+};
+pub use repair::{RepairPlan, plan_repair};
 
 use crate::activation::check_next_level;
-use crate::build::attach_gateways;
-use crate::topology::editor::MeshEditor;
+use crate::address::Connectivity;
+use crate::enrollment::validate_request;
 use crate::topology::entry_sites::enable_inlets;
-use crate::topology::graph::Graph;
-use crate::topology::list_link_peers;
+use crate::topology::{LiveState, list_link_peers};
 use crate::validate::{update_totals, validate_manifest};
 use crate::zoning::{ZoneChange, record_zone_changes};
 use anyhow::{Context, Result, bail, ensure};
+use links::{apply_link_changes, replace_impossible_links, restore_links};
 use nexbridge_migration::manifest::version_1::is_version_1;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::{RevisionKind, WeightChange};
@@ -24,8 +32,11 @@ pub enum Change {
     Retire(NodeId),
     /// Like `Retire`, for a site whose final receipt the gateways have acknowledged.
     CompleteRetirement(NodeId),
-    /// Replaces the keys and the address of the member with the same id, and keeps its links.
+    /// Replaces the keys and the address of the member with the same id, and keeps the links that can still work.
     Rekey(Member),
+    /// Likewise, without the keys.
+    SetAddress(NodeId, Connectivity),
+    Relink(LinkChanges),
     SetRatings(NodeId, Nameplate),
     SetZones(ZoneChange),
     SetEpochPeriod {
@@ -66,8 +77,26 @@ impl Change {
         }
     }
 
-    /// Returns the next revision, except for `former_members` and `revisions`, which applying the update extends.
+    /// Whether the result can depend on a [`LiveState`].
+    pub fn may_change_links(&self) -> bool {
+        matches!(
+            self,
+            Self::Add(_)
+                | Self::Retire(_)
+                | Self::CompleteRetirement(_)
+                | Self::Rekey(_)
+                | Self::SetAddress(..)
+                | Self::Relink(_)
+        )
+    }
+
+    /// Like [`Self::derive_live_manifest`], for a fleet in which everything works.
     pub(crate) fn derive_manifest(&self, old: &Manifest) -> Result<Manifest> {
+        self.derive_live_manifest(old, &LiveState::default())
+    }
+
+    /// Returns the next revision, except for `former_members` and `revisions`, which applying the update extends.
+    pub fn derive_live_manifest(&self, old: &Manifest, live: &LiveState) -> Result<Manifest> {
         let mut new = old.clone();
         new.parameters.revision += 1;
         let find_index = |id| {
@@ -76,7 +105,7 @@ impl Change {
         };
         let operator_keys = &mut new.parameters.operator_keys;
         match self {
-            Self::Add(members) => add_members(old, &mut new, members)?,
+            Self::Add(members) => add_members(old, &mut new, members, live)?,
             &Self::BeginRetirement(id) => {
                 ensure!(!id.is_gateway(), "gateway {id} files no receipts");
                 let current = &mut new.members[find_index(id)?];
@@ -99,6 +128,7 @@ impl Change {
                     old,
                     &mut new,
                     &list_link_peers(&old.links, id).collect::<Vec<_>>(),
+                    live,
                 )?;
             }
             Self::Rekey(member) => {
@@ -112,8 +142,20 @@ impl Change {
                     current.nameplate
                 );
                 current.keys = member.keys;
-                current.address = member.address;
+                Connectivity::from(member).apply_to_member(current);
+                replace_impossible_links(old, &mut new, member.id, live)?;
             }
+            Self::SetAddress(id, connectivity) => {
+                let current = &mut new.members[find_index(*id)?];
+                ensure!(
+                    Connectivity::from(&*current) != *connectivity,
+                    "node {id} already has this address"
+                );
+                connectivity.apply_to_member(current);
+                validate_request(current)?;
+                replace_impossible_links(old, &mut new, *id, live)?;
+            }
+            Self::Relink(changes) => apply_link_changes(old, &mut new, changes, live)?,
             &Self::SetRatings(id, nameplate) => {
                 ensure!(!id.is_gateway(), "gateway {id} has no ratings");
                 let current = &mut new.members[find_index(id)?];
@@ -202,7 +244,12 @@ fn record_member_changes(old: &Manifest, new: &mut Manifest) {
     }
 }
 
-fn add_members(old: &Manifest, new: &mut Manifest, members: &[Member]) -> Result<()> {
+fn add_members(
+    old: &Manifest,
+    new: &mut Manifest,
+    members: &[Member],
+    live: &LiveState,
+) -> Result<()> {
     let former_ids =
         HashSet::<NodeId>::from_iter(old.former_members.iter().map(|former| former.member.id));
     let mut ids = BTreeSet::new();
@@ -221,7 +268,7 @@ fn add_members(old: &Manifest, new: &mut Manifest, members: &[Member]) -> Result
     check_keys_are_new(old, members)?;
     new.members.extend_from_slice(members);
     new.members.sort_by_key(|member| member.id);
-    restore_links(old, new, &Vec::from_iter(ids))
+    restore_links(old, new, &Vec::from_iter(ids), live)
 }
 
 fn check_keys_are_new(manifest: &Manifest, members: &[Member]) -> Result<()> {
@@ -252,73 +299,13 @@ fn check_removal(old: &Manifest, id: NodeId) -> Result<()> {
     match (list_underconnected_sites(old, &new)?.iter()).find(|(_, degree)| *degree < 2) {
         Some((site, _)) => bail!(
             "site {site} would keep a single neighbor, which could read its power and position; \
-             first give more sites an address with `nexbridge fleet rekey`"
+             first give more sites an address with `nexbridge fleet set-address`"
         ),
         None => Ok(()),
     }
 }
 
-/// Returns the sites of `new` that have lost a neighbor since `old` and have fewer than required, each with its degree.
-pub fn list_underconnected_sites(old: &Manifest, new: &Manifest) -> Result<Vec<(NodeId, usize)>> {
-    let (old, new) = (build_graph(old)?, build_graph(new)?);
-    Ok((new.ids.iter().enumerate())
-        .map(|(vertex, &id)| (id, new.get_degree(vertex)))
-        .filter(|&(id, degree)| {
-            degree < new.get_required_degree()
-                && (old.find_vertex(id)).is_some_and(|vertex| degree < old.get_degree(vertex))
-        })
-        .collect())
-}
-
-fn build_graph(manifest: &Manifest) -> Result<Graph> {
-    Graph::new(
-        manifest.members.iter().map(|member| member.id),
-        &manifest.links,
-    )
-}
-
-/// Gives the `affected` nodes enough neighbors, or an existing member as many as it can get, and bypasses the cut points that `old` did not have.
-fn restore_links(old: &Manifest, new: &mut Manifest, affected: &[NodeId]) -> Result<()> {
-    let old_graph = build_graph(old)?;
-    let old_search = old_graph.find_separations();
-    let get_address = |id| new.find_member(id)?.address;
-    let mut editor = MeshEditor::new(build_graph(new)?, get_address, new.parameters.revision);
-    let (old_vertices, new_vertices): (Vec<_>, Vec<_>) = (0..editor.graph.ids.len())
-        .partition(|&vertex| old.find_member(editor.graph.ids[vertex]).is_some());
-    // New sites have the lowest degrees, so they would otherwise link mostly to each other.
-    if new_vertices.len() > 1 {
-        editor.attach_vertices(&new_vertices, old_vertices);
-    }
-    for &id in affected {
-        let Some(vertex) = editor.graph.find_vertex(id) else {
-            continue;
-        };
-        while !editor.raise_degree(vertex) {
-            let is_split = editor.split_link(vertex);
-            // A member's removal must not depend on the free links of others.
-            if !is_split && old.find_member(id).is_some() {
-                break;
-            }
-            ensure!(
-                is_split,
-                "site {id} cannot get {} neighbors: too few sites have an address and a free link",
-                editor.graph.get_required_degree()
-            );
-        }
-    }
-    editor.join_separations(&old_graph.list_cut_points(&old_search));
-    let graph = editor.graph;
-    ensure!(
-        graph.find_separations().count_components() <= old_search.count_components(),
-        "the change would split the mesh, and no free link can join the parts"
-    );
-
-    // Gateways order last, so the second end identifies a gateway link.
-    new.links.retain(|link| link.1.is_gateway());
-    new.links.extend(graph.list_links());
-    attach_gateways(&graph, &new.members, &mut new.links);
-    Ok(())
-}
-
+#[cfg(test)]
+mod link_tests;
 #[cfg(test)]
 mod tests;

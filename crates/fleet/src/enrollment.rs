@@ -1,9 +1,11 @@
 //! The public request with which an owner asks the authority to add or rekey a node.
 
+use crate::address::Connectivity;
 use crate::files::{Format, generate_secret_key, replace_file, write_secret_key};
 use crate::validate::validate_member;
 use anyhow::{Context, Result, ensure};
 use nexbridge_types::keys::SignerKey;
+use nexbridge_types::manifest::IpVersions;
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{Energy, Member, Nameplate, NodeId, Power, PublicKeys, Signed};
 use rayon::prelude::*;
@@ -13,18 +15,33 @@ use std::path::{Path, PathBuf};
 
 const ENROLLMENT: Format = Format {
     kind: "enrollment request",
-    version: 1,
+    version: 2,
     max_length: 1 << 12,
 };
 const EXTENSION: &str = "enrollment";
 
 /// The node signs its own entry, which proves that it holds the key and detects edits.
 #[derive(Serialize)]
-struct Request(NodeId, PublicKeys, Option<SocketAddr>, Nameplate);
+struct Request {
+    id: NodeId,
+    keys: PublicKeys,
+    address: Option<SocketAddr>,
+    nameplate: Nameplate,
+    /// The host name and the IP versions. A request without either is signed as in version 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    extension: Option<Connectivity>,
+}
 
 impl From<&Member> for Request {
     fn from(member: &Member) -> Self {
-        Self(member.id, member.keys, member.address, member.nameplate)
+        let connectivity = Connectivity::from(member);
+        Self {
+            id: member.id,
+            keys: member.keys,
+            address: member.address,
+            nameplate: member.nameplate,
+            extension: (connectivity != member.address.into()).then_some(connectivity),
+        }
     }
 }
 
@@ -38,6 +55,10 @@ impl Signable for Request {
 struct Document {
     id: String,
     address: Option<SocketAddr>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    host_name: Option<Box<str>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ip_versions: Option<IpVersions>,
     capacity_wh: i64,
     max_charge_w: i64,
     max_discharge_w: i64,
@@ -59,15 +80,18 @@ pub struct Enrollment {
 pub fn create_enrollment(
     directory: &Path,
     id: NodeId,
-    address: Option<SocketAddr>,
+    connectivity: impl Into<Connectivity>,
     nameplate: Nameplate,
 ) -> Result<Enrollment> {
     let secret = generate_secret_key();
-    let member = Member::new(id, secret.derive_public_keys(), address, nameplate);
+    let mut member = Member::new(id, secret.derive_public_keys(), None, nameplate);
+    connectivity.into().apply_to_member(&mut member);
     validate_request(&member)?;
     let document = Document {
         id: id.to_string(),
-        address,
+        address: member.address,
+        host_name: member.host_name.clone(),
+        ip_versions: member.ip_versions,
         capacity_wh: nameplate.capacity.0,
         max_charge_w: nameplate.max_charge.0,
         max_discharge_w: nameplate.max_discharge.0,
@@ -91,7 +115,7 @@ pub fn create_enrollment(
     })
 }
 
-fn validate_request(member: &Member) -> Result<()> {
+pub(crate) fn validate_request(member: &Member) -> Result<()> {
     let id = member.id;
     ensure!(
         member.address.is_some() || !id.is_gateway(),
@@ -111,7 +135,11 @@ pub fn read_enrollment(path: &Path) -> Result<Member> {
             max_charge: Power(document.max_charge_w),
             max_discharge: Power(document.max_discharge_w),
         };
-        let member = Member::new(document.id.parse()?, keys, document.address, nameplate);
+        let member = Member {
+            host_name: document.host_name,
+            ip_versions: document.ip_versions,
+            ..Member::new(document.id.parse()?, keys, document.address, nameplate)
+        };
         let request = Signed { value: Request::from(&member), signature: document.signature.into() };
         ensure!(
             request.is_signed_by(&member.keys.signing),

@@ -3,6 +3,7 @@
 use crate::generate::list_gateway_ids;
 use crate::host::{BATTERY_PROCESS_NAME, HostPlan, Program};
 use crate::staging::create_staged_fleet;
+use crate::topology::endpoint::map_endpoints;
 use crate::topology::mesh::{MeshKind, generate_mesh};
 use crate::topology::{assign_hosts, propose_links};
 use crate::validate::validate_manifest;
@@ -233,13 +234,12 @@ pub fn create_enrolled_fleet(
     Ok(manifest.value)
 }
 
-/// Returns a mesh in which every link has an end with an address.
+/// Returns a mesh in which every link can work.
 fn generate_reachable_mesh(members: &[Member]) -> Result<Vec<Link>> {
-    let sites = members.iter().filter(|member| !member.id.is_gateway());
-    let addresses: BTreeMap<_, _> = sites.map(|member| (member.id, member.address)).collect();
-    let ids: Vec<_> = addresses.keys().copied().collect();
+    let endpoints = map_endpoints(members);
+    let ids = Vec::from_iter(endpoints.keys().copied().filter(|id| !id.is_gateway()));
     let mut links = generate_mesh(MeshKind::Random, &ids, 0);
-    links.retain(|(a, b)| addresses[a].or(addresses[b]).is_some());
-    links.extend(propose_links(ids, &links, |id| addresses[&id])?);
+    links.retain(|(a, b)| endpoints[a].can_link_to(endpoints[b]));
+    links.extend(propose_links(&endpoints, &links)?);
     Ok(links)
 }

@@ -1,6 +1,7 @@
 //! Fleet creation, topology checks, manifest updates and process launch.
 
 pub mod activation;
+pub mod address;
 pub mod authority;
 pub mod build;
 pub mod change;

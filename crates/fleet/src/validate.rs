@@ -158,23 +158,13 @@ fn validate_members(members: &[Member]) -> Result<()> {
 }
 
 pub(crate) fn validate_member(member: &Member) -> Result<()> {
-    let Member {
-        id,
-        nameplate,
-        address,
-        ..
-    } = member;
+    let Member { id, nameplate, .. } = member;
     ensure!(
         *id < NodeId::from_gateway_index(MAX_GATEWAY_COUNT),
         "node id {} is out of range",
         id.0
     );
-    if let Some(address) = address {
-        ensure!(
-            !address.ip().is_unspecified() && address.port() != 0,
-            "node {id} has the address {address}, to which no peer can send"
-        );
-    }
+    crate::address::validate_connectivity(member)?;
     for (name, value, minimum) in [
         (
             "capacity in Wh",

@@ -1,7 +1,7 @@
 import { createShape } from "./chart.js";
 import { getElement } from "./poll.js";
 
-/** @typedef {{link_count: number, dead_link_count: number, degraded_link_count: number, single_link_site_count: number, cut_point_count: number, depth: number}} MeshSummary */
+/** @typedef {{link_count: number, dead_link_count: number, degraded_link_count: number, single_link_site_count: number, cut_point_count: number, stranded_site_count: number, depth: number}} MeshSummary */
 /** @typedef {{site_id: number, dependent_site_count: number, links: {peer: string, state: string}[]}} WeakSite */
 /** @typedef {{summary: MeshSummary | null, weak_site_count: number, weak_sites: WeakSite[]}} MeshStatus */
 
@@ -42,6 +42,7 @@ export function showMesh({ summary, weak_site_count: weakCount, weak_sites: site
         `Degraded: ${summary.degraded_link_count}`,
         `Sites on their last link: ${summary.single_link_site_count}`,
         `Cut points: ${summary.cut_point_count}`,
+        `Stranded sites: ${summary.stranded_site_count}`,
         `Depth: ${summary.depth}`,
         `Weak sites: ${weakCount > sites.length ? `first ${sites.length} of ${weakCount}` : weakCount}`,
       ].join(" · ")

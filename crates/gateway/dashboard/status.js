@@ -30,6 +30,8 @@ import { getElement } from "./poll.js";
  * @property {number} site_count
  * @property {number | null} unreachable_site_count
  * @property {number | null} unreachable_capacity_wh
+ * @property {number} pending_site_count
+ * @property {number} pending_capacity_wh
  * @property {number} gateway_count
  * @property {string[]} reachable_gateways
  * @property {"unknown" | "idle" | "balanced" | "limited_by_power" | "limited_by_cap"} balancing
@@ -144,11 +146,13 @@ function showConsensus({ ratio_mean_site_count: siteCount, ratio_consensus: cons
 /** @param {Status} status */
 function showSites(status) {
   showConsensus(status);
+  const lostCount = (status.unreachable_site_count ?? 0) - status.pending_site_count;
+  const lostCapacity = formatQuantity((status.unreachable_capacity_wh ?? 0) - status.pending_capacity_wh, "Wh");
   showTile(
     "unreachable",
-    `${status.unreachable_site_count} of ${status.site_count}`,
-    `${formatQuantity(status.unreachable_capacity_wh, "Wh")} of capacity`,
-    status.unreachable_site_count ? "warning" : "",
+    `${lostCount} of ${status.site_count - status.pending_site_count}`,
+    `${lostCapacity} of capacity${status.pending_site_count ? `\nPending sites: ${status.pending_site_count}` : ""}`,
+    lostCount ? "warning" : "",
   );
   showTile(
     "out-of-service",

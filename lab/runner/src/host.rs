@@ -37,8 +37,12 @@ pub fn raise_file_limit_for_sites(site_count: usize) -> Result<()> {
         .with_context(|| format!("this machine cannot run {site_count} sites"))
 }
 
-/// No real process can be made to lie.
-pub fn reject_lies(scenario: &Scenario) -> Result<()> {
+/// No real process can be made to lie, and the network emulator knows only the first links.
+pub fn reject_simulator_faults(scenario: &Scenario) -> Result<()> {
+    anyhow::ensure!(
+        scenario.relinks.is_empty(),
+        "only `scenario simulate` supports relinks.csv"
+    );
     match scenario.faults.iter().find(|fault| fault.action.is_lie()) {
         Some(lie) => anyhow::bail!(
             "faults.csv has `{}`, which only `scenario simulate` supports",

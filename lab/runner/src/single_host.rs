@@ -9,7 +9,7 @@ use crate::emulator::{Capture, Emulator, LinkModel};
 use crate::execution::{
     Execution, PREPARATION_TIME_S, build_specification, compute_warmup_time_s, list_gateway_links,
 };
-use crate::host::{Host, build_launch, raise_file_limit_for_sites, reject_lies};
+use crate::host::{Host, build_launch, raise_file_limit_for_sites, reject_simulator_faults};
 use crate::operator::{HttpPorts, Operator};
 use anyhow::{Result, ensure};
 use nexbridge_fleet::{NodeSettings, create_fleet_directory};
@@ -66,7 +66,7 @@ pub fn run_scenario(
     options: &RunOptions,
     captured_links: &[Link],
 ) -> Result<Traces> {
-    reject_lies(scenario)?;
+    reject_simulator_faults(scenario)?;
     raise_file_limit_for_sites(scenario.sites.len())?;
     // A trial manifest reveals bad input before any process starts. Its addresses are never used.
     let mut trial_ips = (Ipv4Addr::LOCALHOST.to_bits()..).map(Ipv4Addr::from_bits);

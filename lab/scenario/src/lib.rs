@@ -10,6 +10,7 @@ mod inverter;
 mod limit;
 mod network;
 mod price;
+mod relink;
 mod scenario;
 mod settings;
 mod timeline;
@@ -31,6 +32,7 @@ pub use nexbridge_tables::input::{
     write_setpoints, write_sites,
 };
 pub use price::{PriceRow, read_prices, write_prices};
+pub use relink::{RelinkRow, read_relinks, write_relinks};
 pub use scenario::{SETPOINT_REPEAT_PERIOD_S, Scenario};
 pub use settings::Settings;
 pub use timeline::{DiskState, FaultEvent, NodeChange, build_timeline, compute_snapshot_time_s};

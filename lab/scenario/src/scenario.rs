@@ -4,6 +4,7 @@ use crate::{
     Fault, Inverter, LimitRow, PriceRow, Settings, read_faults, read_inverters, read_limits,
     read_prices, write_faults, write_inverters, write_limits, write_prices,
 };
+use crate::{RelinkRow, read_relinks, write_relinks};
 use nexbridge_settlement::Price;
 use nexbridge_settlement::gateway::PriceChange;
 use nexbridge_tables::error::{FileError, WithPath};
@@ -30,11 +31,13 @@ pub struct Scenario {
     pub prices: Vec<PriceRow>,
     /// Sorted by time.
     pub limits: Vec<LimitRow>,
+    /// Sorted by time.
+    pub relinks: Vec<RelinkRow>,
     pub settings: Settings,
 }
 
 impl Scenario {
-    pub const FILE_NAMES: [&str; 8] = [
+    pub const FILE_NAMES: [&str; 9] = [
         "scenario.toml",
         "sites.csv",
         "inverters.csv",
@@ -43,6 +46,7 @@ impl Scenario {
         "faults.csv",
         "prices.csv",
         "limits.csv",
+        "relinks.csv",
     ];
 
     pub fn load(directory: &Path) -> Result<Self, FileError> {
@@ -61,7 +65,10 @@ impl Scenario {
         let prices = prices_path.exists().then(|| read_prices(&prices_path));
         let limits_path = directory.join("limits.csv");
         let limits = limits_path.exists().then(|| read_limits(&limits_path));
+        let relinks_path = directory.join("relinks.csv");
+        let relinks = (relinks_path.exists()).then(|| read_relinks(&relinks_path, &sites));
         Ok(Self {
+            relinks: relinks.transpose()?.unwrap_or_default(),
             limits: limits.transpose()?.unwrap_or_default(),
             prices: prices.transpose()?.unwrap_or_default(),
             inverters: inverters.transpose()?.unwrap_or_default(),
@@ -88,6 +95,7 @@ impl Scenario {
         input::write_setpoints(&directory.join("setpoints.csv"), &self.setpoints)?;
         write_prices(&directory.join("prices.csv"), &self.prices)?;
         write_limits(&directory.join("limits.csv"), &self.limits)?;
+        write_relinks(&directory.join("relinks.csv"), &self.relinks)?;
         write_faults(&directory.join("faults.csv"), &self.faults)
     }
 

@@ -3,6 +3,7 @@
 //! The outcome depends on the scenario and the seed only, never on the thread count.
 
 mod audit;
+mod authority;
 pub mod campaign;
 mod capture;
 mod clock;

@@ -1,6 +1,8 @@
 //! What happens between windows: faults, their preparation, and the operator's submissions.
 
 use crate::clock::TimeBase;
+use crate::simulation::revisions::list_revisions;
+use nexbridge_fleet::change::Change;
 use nexbridge_scenario::{
     FaultAction, LimitRow, NodeChange, Scenario, build_timeline, compute_snapshot_time_s,
 };
@@ -22,6 +24,7 @@ pub enum Action {
     SubmitPrices,
     ChangeLimit(LimitRow),
     RetryLimitOrders,
+    CommitChange(Box<Change>),
     /// Earlier requests reach a gateway again, at the moment at which it knows least.
     ReplaySetpoints(NodeId),
 }
@@ -57,6 +60,9 @@ pub fn build_schedule(scenario: &Scenario, time_base: TimeBase) -> VecDeque<(Ins
             INITIAL_LIMIT_TIME_S
         };
         add_action(time_s, Action::ChangeLimit(row));
+    }
+    for (time_s, change) in list_revisions(&scenario.relinks) {
+        add_action(time_s, Action::CommitChange(Box::new(change)));
     }
     if !scenario.prices.is_empty() {
         for time_s in PRICE_SUBMISSION_TIMES_S {

@@ -1,9 +1,10 @@
 //! `nexbridge site init`.
 
+use crate::connectivity::IpVersionArgument;
 use crate::ratings::RatingArguments;
+use nexbridge_fleet::address::Connectivity;
 use nexbridge_fleet::enrollment::create_enrollment;
 use nexbridge_types::NodeId;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -15,8 +16,10 @@ pub struct Arguments {
     #[arg(long)]
     id: NodeId,
     /// The UDP address at which neighbors reach the node; omit it if the site only connects outward
-    #[arg(long, value_name = "IP:PORT")]
-    address: Option<SocketAddr>,
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    #[command(flatten)]
+    versions: IpVersionArgument,
     #[command(flatten)]
     ratings: RatingArguments,
 }
@@ -24,7 +27,11 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let id = arguments.id;
     let nameplate = arguments.ratings.build_nameplate(id)?;
-    let enrollment = create_enrollment(&arguments.directory, id, arguments.address, nameplate)?;
+    let connectivity = Connectivity::resolve_address(
+        arguments.address.as_deref(),
+        arguments.versions.ip_versions,
+    )?;
+    let enrollment = create_enrollment(&arguments.directory, id, connectivity, nameplate)?;
     println!(
         "Secret key:  {} (keep it on this host and back it up)",
         enrollment.key_path.display()

@@ -35,18 +35,40 @@ pub(crate) fn enable_inlets(inlets: &mut Inlets, member_count: usize) {
     }
 }
 
-/// Completes `entry_sites`, which has the vertices of each gateway.
+/// Takes a gateway's position in `entry_sites` and a vertex, and tells whether they may get a link.
+type LinkFilter<'a> = &'a dyn Fn(usize, usize) -> bool;
+
+/// Completes `entry_sites`, which has the vertices of each gateway, as far as `is_eligible` allows.
 ///
 /// While the entry sites only serve redundancy, each gateway spreads its own. Once their number serves
 /// the hop count, they are selected for all gateways together, because a setpoint enters through all.
-pub(crate) fn add_entry_sites(graph: &Graph, entry_sites: &mut [Vec<usize>]) {
+pub(crate) fn add_entry_sites(
+    graph: &Graph,
+    entry_sites: &mut [Vec<usize>],
+    is_eligible: LinkFilter,
+) {
     let target_count = compute_entry_site_count(graph.ids.len());
-    if target_count <= MAX_REDUNDANT_ENTRY_SITE_COUNT {
-        return add_farthest_sites(graph, entry_sites, target_count);
+    if target_count > MAX_REDUNDANT_ENTRY_SITE_COUNT {
+        add_joint_sites(graph, entry_sites, target_count, is_eligible);
     }
+    add_farthest_sites(graph, entry_sites, target_count, is_eligible);
+}
+
+/// Considers only the vertices that are eligible for every gateway.
+fn add_joint_sites(
+    graph: &Graph,
+    entry_sites: &mut [Vec<usize>],
+    target_count: usize,
+    is_eligible: LinkFilter,
+) {
     let component_count = graph.find_separations().count_components();
     if component_count > 1 {
-        add_farthest_sites(graph, entry_sites, component_count.min(target_count));
+        add_farthest_sites(
+            graph,
+            entry_sites,
+            component_count.min(target_count),
+            is_eligible,
+        );
     }
     let missing_count = (entry_sites.iter())
         .map(|vertices| target_count.saturating_sub(vertices.len()))
@@ -58,7 +80,9 @@ pub(crate) fn add_entry_sites(graph: &Graph, entry_sites: &mut [Vec<usize>]) {
         .map(|vertices| compute_distances(graph, vertices))
         .collect();
     // Each goes to the gateway that is farthest from it, so that the loss of a gateway uncovers no region.
-    for vertex in select_joint_sites(graph, &entry_sites.concat(), missing_count) {
+    let gateway_count = entry_sites.len();
+    let is_candidate = |vertex| (0..gateway_count).all(|index| is_eligible(index, vertex));
+    for vertex in select_joint_sites(graph, &entry_sites.concat(), missing_count, is_candidate) {
         let index = (0..entry_sites.len())
             .filter(|&index| entry_sites[index].len() < target_count)
             .max_by_key(|&index| (distances[index][vertex], Reverse(entry_sites[index].len())))
@@ -78,17 +102,25 @@ fn compute_distances(graph: &Graph, sources: &[usize]) -> Vec<u32> {
 
 /// Gives each gateway the vertex farthest from its previous ones, among those with the fewest gateway
 /// links, until it has `target_count`. A component without an entry site takes precedence.
-fn add_farthest_sites(graph: &Graph, entry_sites: &mut [Vec<usize>], target_count: usize) {
+fn add_farthest_sites(
+    graph: &Graph,
+    entry_sites: &mut [Vec<usize>],
+    target_count: usize,
+    is_eligible: LinkFilter,
+) {
     let site_count = graph.ids.len();
     let mut gateway_link_counts = vec![0_u8; site_count];
     for &vertex in entry_sites.iter().flatten() {
         gateway_link_counts[vertex] += 1;
     }
-    for vertices in entry_sites {
+    for (index, vertices) in entry_sites.iter_mut().enumerate() {
+        if vertices.len() >= target_count {
+            continue;
+        }
         let mut distances = compute_distances(graph, vertices);
         while vertices.len() < target_count
             && let Some(vertex) = (0..site_count)
-                .filter(|&vertex| distances[vertex] > 0)
+                .filter(|&vertex| distances[vertex] > 0 && is_eligible(index, vertex))
                 .max_by_key(|&vertex| {
                     (
                         distances[vertex] == UNREACHABLE,
@@ -110,7 +142,12 @@ fn add_farthest_sites(graph: &Graph, entry_sites: &mut [Vec<usize>], target_coun
 ///
 /// A vertex's gain never grows, so only the best one is evaluated again (Minoux, "Accelerated greedy
 /// algorithms for maximizing submodular set functions", 1978).
-fn select_joint_sites(graph: &Graph, existing: &[usize], count: usize) -> Vec<usize> {
+fn select_joint_sites(
+    graph: &Graph,
+    existing: &[usize],
+    count: usize,
+    is_candidate: impl Fn(usize) -> bool,
+) -> Vec<usize> {
     let mut distances = compute_distances(graph, existing);
     // Sites beyond this distance all have the same cost, which bounds the radius of each search.
     let max_distance =
@@ -118,7 +155,7 @@ fn select_joint_sites(graph: &Graph, existing: &[usize], count: usize) -> Vec<us
     for distance in &mut distances {
         *distance = (*distance).min(max_distance);
     }
-    let candidates = list_candidates(graph, &distances, count);
+    let candidates = list_candidates(graph, &distances, count, is_candidate);
     let evaluate_candidate = |distances: &mut Vec<u32>, vertex| {
         (compute_gain(graph, distances, vertex), Reverse(vertex))
     };
@@ -140,9 +177,16 @@ fn select_joint_sites(graph: &Graph, existing: &[usize], count: usize) -> Vec<us
     selected
 }
 
-/// Returns every vertex that is no entry site. In a large mesh, returns only the best connected one of each range of ids.
-fn list_candidates(graph: &Graph, distances: &[u32], selected_count: usize) -> Vec<usize> {
-    let vertices = Vec::from_iter((0..distances.len()).filter(|&vertex| distances[vertex] > 0));
+/// Returns every candidate that is no entry site. In a large mesh, returns only the best connected one of each range of ids.
+fn list_candidates(
+    graph: &Graph,
+    distances: &[u32],
+    selected_count: usize,
+    is_candidate: impl Fn(usize) -> bool,
+) -> Vec<usize> {
+    let vertices = Vec::from_iter(
+        (0..distances.len()).filter(|&vertex| distances[vertex] > 0 && is_candidate(vertex)),
+    );
     let candidate_count = (MAX_SEARCH_STEP_COUNT / distances.len()).max(2 * selected_count);
     let count_two_hop_paths = |vertex: &usize| -> usize {
         let neighbors = graph.neighbors[*vertex].iter();
@@ -197,7 +241,7 @@ mod tests {
     fn select_entry_sites(site_count: u32, links: &[Link]) -> (Graph, Vec<Vec<usize>>) {
         let graph = Graph::new(list_ids(site_count), links).unwrap();
         let mut entry_sites = vec![Vec::new(); 3];
-        add_entry_sites(&graph, &mut entry_sites);
+        add_entry_sites(&graph, &mut entry_sites, &|_, _| true);
         (graph, entry_sites)
     }
 
@@ -238,7 +282,7 @@ mod tests {
             let mut entry_sites = original.clone();
             entry_sites[1].truncate(5);
             entry_sites.push(Vec::new());
-            add_entry_sites(&graph, &mut entry_sites);
+            add_entry_sites(&graph, &mut entry_sites, &|_, _| true);
             assert_eq!(
                 [&entry_sites[0], &entry_sites[2]],
                 [&original[0], &original[2]]

@@ -173,6 +173,19 @@ pub(crate) struct Separations {
 }
 
 impl Separations {
+    /// By vertex, a number that is equal within a component only.
+    pub fn list_component_indexes(&self) -> Vec<usize> {
+        let mut indexes = vec![0; self.preorder.len()];
+        for component in
+            (self.separations.iter()).filter(|separation| separation.cut_point.is_none())
+        {
+            for &vertex in &self.preorder[component.range.clone()] {
+                indexes[vertex] = component.range.start;
+            }
+        }
+        indexes
+    }
+
     pub fn count_components(&self) -> usize {
         self.separations
             .iter()

@@ -2,24 +2,27 @@
 
 mod diameter;
 pub(crate) mod editor;
+pub mod endpoint;
 pub(crate) mod entry_sites;
 pub(crate) mod graph;
+mod live_state;
 pub mod mesh;
 mod placement;
 mod resilience;
 
 pub use diameter::Diameter;
 pub(crate) use diameter::estimate_diameter;
+pub use live_state::LiveState;
 pub use placement::assign_hosts;
 pub use resilience::Resilience;
 
 use anyhow::Result;
 use editor::MeshEditor;
+use endpoint::Endpoint;
 use graph::Graph;
 use nexbridge_tables::Link;
 use nexbridge_types::NodeId;
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 /// Bounds of a site's number of neighboring sites. Gateway links do not count.
 pub const MIN_DEGREE: usize = 4;
@@ -94,16 +97,12 @@ fn compute_diameter_limit(site_count: usize) -> u32 {
 }
 
 /// Returns links that raise every degree to `MIN_DEGREE`, join components, remove cut points and
-/// shorten the diameter, as far as `MAX_DEGREE` allows. Each has an end with an address.
-pub fn propose_links(
-    ids: impl IntoIterator<Item = NodeId>,
-    links: &[Link],
-    get_address: impl Fn(NodeId) -> Option<SocketAddr>,
-) -> Result<Vec<Link>> {
-    let graph = Graph::new(ids, links)?;
+/// shorten the diameter, as far as `MAX_DEGREE` allows. Each can work between its `endpoints`.
+pub fn propose_links(endpoints: &BTreeMap<NodeId, Endpoint>, links: &[Link]) -> Result<Vec<Link>> {
+    let graph = Graph::new(endpoints.keys().copied(), links)?;
     let existing = graph.list_links();
     let site_count = graph.ids.len();
-    let mut editor = MeshEditor::new(graph, get_address, 0);
+    let mut editor = MeshEditor::new(graph, endpoints.values().copied(), 0);
     for vertex in 0..site_count {
         editor.raise_degree(vertex);
     }

@@ -86,7 +86,13 @@ fn proposed_links_repair_sparse_clustered_and_long_meshes() {
     ];
     for (index, (ids, mut links)) in (0..60).map(draw_mesh).chain(structured).enumerate() {
         let before = TopologyReport::new(ids.clone(), &links).unwrap();
-        links.extend(propose_links(ids.clone(), &links, |id| Some(get_address(id))).unwrap());
+        links.extend(
+            propose_links(
+                &ids.iter().map(|id| (*id, Endpoint::UNRESTRICTED)).collect(),
+                &links,
+            )
+            .unwrap(),
+        );
         let mut after = TopologyReport::new(ids, &links).unwrap();
         assert_eq!(
             std::mem::take(&mut after.high_degree_sites),

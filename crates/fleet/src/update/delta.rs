@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 pub struct ManifestUpdate {
     /// The parameters of the new revision.
     pub parameters: FleetParameters,
-    /// New and changed members, and each member that an added link joins to one that was no new member.
+    /// New and changed members, and each member that an added or removed link joins to one that was no new member.
     pub members: Vec<Member>,
     pub removed_members: Vec<NodeId>,
     pub added_links: Vec<(NodeId, NodeId)>,
@@ -37,8 +37,11 @@ impl ManifestUpdate {
                 .collect()
         };
         let added_links = subtract_links(new, old);
-        // The installed manifest of a new member has its neighbors.
-        let directed_links = (added_links.iter()).flat_map(|&(a, b)| [(a, b), (b, a)]);
+        let removed_links = subtract_links(old, new);
+        // The installed manifest of a new member has its neighbors. One that is exported after a removal lacks the
+        // key with which the former neighbor has signed its records.
+        let directed_links =
+            (added_links.iter().chain(&removed_links)).flat_map(|&(a, b)| [(a, b), (b, a)]);
         let unknown_peers = BTreeSet::from_iter(
             directed_links.filter_map(|(id, peer)| old.find_member(id).map(|_| peer)),
         );
@@ -51,7 +54,7 @@ impl ManifestUpdate {
             removed_members: (old.members.iter().map(|member| member.id))
                 .filter(|id| new.find_member(*id).is_none())
                 .collect(),
-            removed_links: subtract_links(old, new),
+            removed_links,
             added_links,
             record: new.revisions.get(old.revisions.len()).copied(),
             zones: BTreeSet::from_iter(old.zones.keys().chain(new.zones.keys()))

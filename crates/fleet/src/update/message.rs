@@ -19,6 +19,8 @@ pub(super) enum Message<'a> {
         offset: usize,
         content: &'a [u8],
     },
+    /// A revision has removed this link, and the sender no longer needs it.
+    Release,
 }
 
 pub(super) fn encode_message(peer: NodeId, message: &Message) -> ServiceOutput {

@@ -7,6 +7,9 @@ mod checkpoint;
 mod delta;
 mod earlier_versions;
 mod envelope;
+mod gateway_poll;
+mod handover;
+mod host_names;
 mod key_tracker;
 mod message;
 mod replicator;
@@ -18,6 +21,7 @@ mod tests;
 
 pub use delta::ManifestUpdate;
 pub use envelope::MAX_UPDATE_LENGTH;
+pub use gateway_poll::PollingSites;
 pub use replicator::HANDOVER_TIMEOUT;
 pub use service::ManifestService;
 pub use store::{ManifestStore, read_stored_updates};

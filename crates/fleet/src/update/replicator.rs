@@ -6,17 +6,21 @@
 //! A fleet at its first revision has never sent anything.
 
 use super::envelope::MAX_UPDATE_LENGTH;
+use super::handover::Handover;
 use super::message::{CHUNK_LENGTH, Message, encode_message};
 use crate::build::FIRST_REVISION;
-use nexbridge_types::{Instant, Member, NodeId, NodeManifest, PublicKeys, ServiceOutput};
+use nexbridge_types::{
+    Instant, Member, NodeId, NodeManifest, PublicKeys, RoundReport, ServiceOutput,
+};
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// After this long without the requested update, another peer is asked. After this long without a chunk, a transfer has stalled.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 /// Time before a peer is used again after it has timed out or sent an invalid update.
 const SOURCE_PENALTY: Duration = Duration::from_secs(3);
-/// Longest time that a link outlives its removal. It may be the peer's only path to the update.
+/// Longest time that a node defers a revision for a peer that it removes. Their link may be the peer's only path to the update.
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Storage work. At most one job is in progress.
@@ -111,7 +115,11 @@ enum Download {
 pub(super) struct Replicator {
     /// The newest stored revision.
     revision: u64,
+    /// It also lists the peers of `handover`, and has the newest addresses of the host names.
     applied: NodeManifest,
+    /// Whether the node has yet to be given `applied`.
+    has_changed: bool,
+    handover: Handover,
     /// A stored manifest and the deadline for applying it.
     pending: Option<(NodeManifest, Instant)>,
     peers: BTreeMap<NodeId, Peer>,
@@ -130,6 +138,8 @@ impl Replicator {
             revision,
             peers: peers.collect(),
             applied: manifest,
+            has_changed: false,
+            handover: Handover::default(),
             pending: None,
             download: Download::Idle,
             chunks: VecDeque::new(),
@@ -141,11 +151,31 @@ impl Replicator {
         self.revision
     }
 
+    pub fn get_manifest(&self) -> &NodeManifest {
+        &self.applied
+    }
+
+    /// It holds until the next revision.
+    pub fn set_address(&mut self, id: NodeId, address: SocketAddr) {
+        let members =
+            (self.applied.neighbors.iter_mut()).chain(&mut self.applied.parameters.gateway_members);
+        for member in members.filter(|member| member.id == id) {
+            member.address = Some(address);
+        }
+        self.has_changed = true;
+    }
+
     pub fn iterate_unlinked_neighbors(&self) -> impl Iterator<Item = &Member> {
         (self.applied.neighbors.iter()).filter(|neighbor| !self.peers[&neighbor.id].is_up)
     }
 
-    pub fn handle_link_change(&mut self, id: NodeId, is_up: bool, is_new_session: bool) {
+    pub fn handle_link_change(
+        &mut self,
+        now: Instant,
+        id: NodeId,
+        is_up: bool,
+        is_new_session: bool,
+    ) {
         if let Some(peer) = self.peers.get_mut(&id) {
             if is_new_session {
                 // The peer may have lost its disk.
@@ -155,13 +185,21 @@ impl Replicator {
                 };
             }
             peer.is_up = is_up;
+            if is_up {
+                self.handover.handle_link_up(now, id);
+            }
         }
+    }
+
+    pub fn handle_round(&mut self, now: Instant, report: &RoundReport) {
+        self.handover.handle_round(now, report);
     }
 
     /// The peer has received all messages.
     pub fn handle_drained(&mut self, id: NodeId) {
         if let Some(peer) = self.peers.get_mut(&id) {
             peer.undelivered_revision = None;
+            self.handover.handle_drained(id);
         }
     }
 
@@ -172,6 +210,7 @@ impl Replicator {
         };
         match message {
             Message::Announce { revision } => peer.revision = revision,
+            Message::Release => self.handover.handle_release(id),
             Message::Request {
                 revision,
                 max_length,
@@ -302,7 +341,13 @@ impl Replicator {
         (self.chunks.pop_front())
             .or_else(|| self.poll_request(now))
             .or_else(|| self.poll_announcement())
-            .or_else(|| self.poll_application(now))
+            .or_else(|| self.poll_manifest(now))
+            .or_else(|| {
+                Some(encode_message(
+                    self.handover.poll_release()?,
+                    &Message::Release,
+                ))
+            })
     }
 
     /// A peer that has failed to supply the revision that it announces does not count.
@@ -364,24 +409,44 @@ impl Replicator {
         Some(encode_message(id, &Message::Announce { revision }))
     }
 
-    fn poll_application(&mut self, now: Instant) -> Option<ServiceOutput> {
+    fn poll_manifest(&mut self, now: Instant) -> Option<ServiceOutput> {
+        if let Some(manifest) = self.take_due_manifest(now) {
+            self.apply_manifest(now, manifest);
+        }
+        for id in self.handover.close_links(now, |id| self.peers[&id].is_up) {
+            self.applied.neighbors.retain(|neighbor| neighbor.id != id);
+            self.peers.remove(&id);
+            self.has_changed = true;
+        }
+        std::mem::take(&mut self.has_changed)
+            .then(|| ServiceOutput::ApplyManifest(Box::new(self.applied.clone())))
+    }
+
+    fn take_due_manifest(&mut self, now: Instant) -> Option<NodeManifest> {
         let (manifest, deadline) = self.pending.as_ref()?;
         let is_kept = |id| find_keys(manifest, id) == find_keys(&self.applied, id);
         let is_handed_over = |(&id, peer): (&NodeId, &Peer)| {
             is_kept(id) || !peer.is_up || peer.revision == self.revision
         };
-        // Each change of a node's links costs the fleet an epoch, so a node that catches up makes only one.
+        // A node that catches up opens no link that a later revision has removed.
         let is_intermediate =
             self.select_source().is_some() && !manifest.has_same_links(&self.applied);
         if now < *deadline && (is_intermediate || !self.peers.iter().all(is_handed_over)) {
             return None;
         }
-        self.peers.retain(|&id, _| is_kept(id));
-        self.applied = self.pending.take()?.0;
+        Some(self.pending.take()?.0)
+    }
+
+    fn apply_manifest(&mut self, now: Instant, mut manifest: NodeManifest) {
+        let is_up = |id| self.peers[&id].is_up;
+        (self.handover).handle_revision(now, &self.applied.neighbors, &manifest, is_up);
+        (manifest.neighbors).extend(self.handover.iterate_peers().cloned());
+        manifest.neighbors.sort_by_key(|neighbor| neighbor.id);
+        (self.peers).retain(|&id, _| find_keys(&manifest, id) == find_keys(&self.applied, id));
+        (self.applied, self.has_changed) = (manifest, true);
         for neighbor in &self.applied.neighbors {
             self.peers.entry(neighbor.id).or_default();
         }
-        Some(ServiceOutput::ApplyManifest(Box::new(self.applied.clone())))
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -395,6 +460,7 @@ impl Replicator {
         download_timeout
             .into_iter()
             .chain(application_timeout)
+            .chain(self.handover.poll_timeout())
             .min()
     }
 }

@@ -1,13 +1,15 @@
 //! Brings updates to a neighbor whose manifest is too old for a link, because it lacks this node or its
-//! key. No I/O: storage is requested through `Job`s.
+//! key, and from a gateway to a site that polls it. No I/O: storage is requested through `Job`s.
 //!
 //! The recipient cannot authenticate the sender, and need not, because the authority has signed the updates.
 
 use super::envelope::MAX_UPDATE_LENGTH;
+use super::gateway_poll::{GatewayPoller, PollingSites};
 use super::replicator::{Job, JobResult, Replicator};
 use crate::build::FIRST_REVISION;
+use nexbridge_types::manifest::MAX_LINK_COUNT;
 use nexbridge_types::service::{Contact, MAX_SEALED_MESSAGE_LENGTH};
-use nexbridge_types::{Instant, ServiceOutput};
+use nexbridge_types::{Instant, Manifest, Member, ServiceOutput};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -39,6 +41,11 @@ pub(super) enum Message<'a> {
         position: Position,
         content: &'a [u8],
     },
+    /// From a site that is cut off, with the revision of its manifest and the time until its next poll.
+    Poll {
+        revision: u64,
+        period_s: u16,
+    },
 }
 
 struct Download {
@@ -61,17 +68,41 @@ impl Download {
 
 #[derive(Default)]
 pub(super) struct SealedTransfer {
+    pub poller: GatewayPoller,
+    polling_sites: PollingSites,
     next_offer_at: Instant,
     download: Option<Download>,
     /// A complete update that no job has taken yet.
     unverified_update: Option<Vec<u8>>,
-    /// At most one per neighbor.
+    /// At most one per node.
     requests: Vec<(Contact, Position)>,
     is_job_running: bool,
     outputs: VecDeque<ServiceOutput>,
 }
 
+fn build_contact(member: &Member) -> Contact {
+    Contact {
+        id: member.id,
+        link_key: member.keys.link,
+        address: member.address,
+    }
+}
+
 impl SealedTransfer {
+    pub fn new(polling_sites: PollingSites) -> Self {
+        Self {
+            polling_sites,
+            ..Self::default()
+        }
+    }
+
+    fn is_downloading(&self, replicator: &Replicator) -> bool {
+        (self.download.as_ref()).is_some_and(|download| {
+            download.offered_revision > replicator.get_revision()
+                && self.poller.has_polled_before(download.deadline)
+        })
+    }
+
     fn queue_message(&mut self, recipient: Contact, message: &Message) {
         let payload = postcard::to_stdvec(message).expect("encoding into a Vec is infallible");
         (self.outputs).push_back(ServiceOutput::SendSealed { recipient, payload });
@@ -86,15 +117,27 @@ impl SealedTransfer {
         }
     }
 
+    /// `fleet` is the full manifest, which only a gateway has.
     pub fn handle_message(
         &mut self,
         now: Instant,
         sender: Contact,
         payload: &[u8],
         replicator: &Replicator,
+        fleet: Option<&Manifest>,
     ) {
         let own_revision = replicator.get_revision();
+        let is_member = (fleet.and_then(|fleet| fleet.find_member(sender.id)))
+            .is_some_and(|member| member.keys.link == sender.link_key);
         match postcard::from_bytes(payload) {
+            Ok(Message::Poll { revision, period_s }) if is_member => {
+                let period = Duration::from_secs(period_s.into());
+                self.polling_sites.record_poll(now, sender.id, period);
+                if revision < own_revision {
+                    let revision = own_revision;
+                    self.queue_message(sender, &Message::Offer { revision });
+                }
+            }
             Ok(Message::Offer { revision }) if revision > own_revision => {
                 (self.download).take_if(|old| {
                     old.revision != own_revision + 1
@@ -118,11 +161,14 @@ impl SealedTransfer {
             Ok(Message::Request { position, padding })
                 if padding.len() == CHUNK_LENGTH
                     && (FIRST_REVISION + 1..=own_revision).contains(&position.revision)
-                    && (replicator.iterate_unlinked_neighbors())
-                        .any(|neighbor| neighbor.keys.link == sender.link_key) =>
+                    && (is_member
+                        || (replicator.iterate_unlinked_neighbors())
+                            .any(|neighbor| neighbor.keys.link == sender.link_key)) =>
             {
                 (self.requests).retain(|(other, _)| other.link_key != sender.link_key);
-                self.requests.push((sender, position));
+                if self.requests.len() < MAX_LINK_COUNT {
+                    self.requests.push((sender, position));
+                }
             }
             Ok(Message::Chunk { position, content }) => {
                 let Some(download) = (self.download.as_mut()).filter(|download| {
@@ -179,27 +225,39 @@ impl SealedTransfer {
     }
 
     pub fn poll_output(&mut self, now: Instant, replicator: &Replicator) -> Option<ServiceOutput> {
-        if self
-            .poll_timeout(replicator)
-            .is_some_and(|time| time <= now)
-        {
+        if (self.find_offer_time(replicator)).is_some_and(|time| time <= now) {
             self.next_offer_at = now + OFFER_PERIOD;
             let revision = replicator.get_revision();
             for neighbor in replicator.iterate_unlinked_neighbors() {
-                let recipient = Contact {
-                    id: neighbor.id,
-                    link_key: neighbor.keys.link,
-                    address: neighbor.address,
-                };
-                self.queue_message(recipient, &Message::Offer { revision });
+                self.queue_message(build_contact(neighbor), &Message::Offer { revision });
+            }
+        }
+        let is_downloading = self.is_downloading(replicator);
+        if let Some(period) = self.poller.poll_period(now, replicator, is_downloading) {
+            let parameters = &replicator.get_manifest().parameters;
+            let message = Message::Poll {
+                revision: parameters.revision,
+                period_s: period.as_secs().try_into().unwrap_or(u16::MAX),
+            };
+            for gateway in &parameters.gateway_members {
+                self.queue_message(build_contact(gateway), &message);
             }
         }
         self.outputs.pop_front()
     }
 
-    pub fn poll_timeout(&self, replicator: &Replicator) -> Option<Instant> {
+    fn find_offer_time(&self, replicator: &Replicator) -> Option<Instant> {
         let has_recipient = replicator.get_revision() > FIRST_REVISION
             && replicator.iterate_unlinked_neighbors().next().is_some();
         has_recipient.then_some(self.next_offer_at)
+    }
+
+    pub fn poll_timeout(&self, replicator: &Replicator) -> Option<Instant> {
+        let poll_time = (self.poller).poll_timeout(replicator, self.is_downloading(replicator));
+        (self
+            .find_offer_time(replicator)
+            .into_iter()
+            .chain(poll_time))
+        .min()
     }
 }

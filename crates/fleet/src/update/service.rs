@@ -1,6 +1,8 @@
 //! Connects the replicator to a node's links and to the store.
 
 use super::ManifestStore;
+use super::gateway_poll::PollingSites;
+use super::host_names::{GATEWAY_LOOKUP_PERIOD, HostNames, NEIGHBOR_LOOKUP_PERIOD};
 use super::replicator::{Job, JobResult, Replicator};
 use super::sealed_transfer::SealedTransfer;
 use nexbridge_types::{Channel, Instant, Service, ServiceEvent, ServiceOutput};
@@ -20,6 +22,7 @@ pub struct ManifestService {
     replicator_jobs: JobChannel,
     sealed_transfer: SealedTransfer,
     transfer_jobs: JobChannel,
+    host_names: HostNames,
     /// Writes the updates that have been applied.
     writer: Option<JoinHandle<()>>,
     /// When to start that again, while an update is not stored.
@@ -38,7 +41,9 @@ impl ManifestService {
     pub fn new(store: ManifestStore, wake: impl Fn() + Send + Sync + 'static) -> Self {
         store.set_wake_function(Box::new(wake));
         let replicator = Replicator::new(store.get_node_manifest(), store.get_log_revision());
+        let woken_store = store.clone();
         Self {
+            host_names: HostNames::new(move || woken_store.wake_service()),
             replicator,
             store,
             replicator_jobs: sync_channel(1),
@@ -57,6 +62,29 @@ impl ManifestService {
         Self {
             is_without_io: true,
             ..Self::new(store, || {})
+        }
+    }
+
+    /// Makes a gateway's service record the sites that poll it in `polling_sites`.
+    pub fn with_polling_sites(mut self, polling_sites: PollingSites) -> Self {
+        self.sealed_transfer = SealedTransfer::new(polling_sites);
+        self
+    }
+
+    fn follow_host_names(&mut self, now: Instant) {
+        let manifest = self.replicator.get_manifest();
+        let neighbors = self.replicator.iterate_unlinked_neighbors();
+        let gateways = (manifest.parameters.gateway_members.iter())
+            .filter(|gateway| gateway.host_name.is_some())
+            .filter(|gateway| {
+                self.sealed_transfer.poller.is_polling()
+                    || manifest.find_inlet_gateway() == Some(gateway)
+            });
+        let peers = (neighbors.map(|peer| (peer, NEIGHBOR_LOOKUP_PERIOD)))
+            .chain(gateways.map(|peer| (peer, GATEWAY_LOOKUP_PERIOD)));
+        if let Some((id, address)) = self.host_names.poll_address(now, peers) {
+            log::info!("the host name of node {id} has the address {address}");
+            self.replicator.set_address(id, address);
         }
     }
 
@@ -132,17 +160,30 @@ impl Service for ManifestService {
             } => {
                 self.store.record_link();
                 self.replicator
-                    .handle_link_change(peer, true, is_new_session);
+                    .handle_link_change(now, peer, true, is_new_session);
             }
             &ServiceEvent::LinkDown { peer } => {
-                self.replicator.handle_link_change(peer, false, false)
+                self.replicator.handle_link_change(now, peer, false, false)
             }
             &ServiceEvent::Drained { peer } => self.replicator.handle_drained(peer),
             ServiceEvent::Message { peer, payload } => {
                 self.replicator.handle_message(now, *peer, payload)
             }
             ServiceEvent::SealedMessage { sender, payload } => {
-                (self.sealed_transfer).handle_message(now, *sender, payload, &self.replicator)
+                let fleet = self.store.get_manifest();
+                (self.sealed_transfer).handle_message(
+                    now,
+                    *sender,
+                    payload,
+                    &self.replicator,
+                    fleet.as_deref(),
+                )
+            }
+            ServiceEvent::Round(report) => {
+                self.replicator.handle_round(now, report);
+                if report.holds_command {
+                    self.sealed_transfer.poller.handle_connection(now);
+                }
             }
             _ => {}
         }
@@ -171,10 +212,14 @@ impl Service for ManifestService {
                 .handle_stored_revision(now, revision, self.store.get_node_manifest());
             return self.poll_output(now);
         }
+        self.follow_host_names(now);
+        let previous_revision = self.replicator.get_manifest().parameters.revision;
         let output = (self.replicator.poll_output(now))
             .or_else(|| self.sealed_transfer.poll_output(now, &self.replicator));
         match &output {
-            Some(ServiceOutput::ApplyManifest(manifest)) => {
+            Some(ServiceOutput::ApplyManifest(manifest))
+                if manifest.parameters.revision > previous_revision =>
+            {
                 let revision = manifest.parameters.revision;
                 log::info!("applied manifest revision {revision}");
                 if let Some(reason) = manifest.parameters.describe_outdated_release() {
@@ -212,6 +257,7 @@ impl Service for ManifestService {
             .poll_timeout()
             .into_iter()
             .chain(self.retry_deadline)
+            .chain(self.host_names.poll_timeout())
             .chain(self.sealed_transfer.poll_timeout(&self.replicator))
             .min()
     }

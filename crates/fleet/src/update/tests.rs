@@ -121,7 +121,8 @@ impl TestMesh {
         for &(id, peer) in links.symmetric_difference(&self.links) {
             let is_up = links.contains(&(id, peer));
             if let Some(node) = self.nodes.get_mut(&id) {
-                node.replicator.handle_link_change(peer, is_up, is_up);
+                node.replicator
+                    .handle_link_change(self.now, peer, is_up, is_up);
             }
         }
         self.links = links;
@@ -424,7 +425,7 @@ fn links_change_at_the_newest_revision_or_at_the_timeout() {
         (3, Duration::ZERO, true),
     ] {
         let mut replicator = Replicator::new(first.clone(), 1);
-        replicator.handle_link_change(source, true, true);
+        replicator.handle_link_change(Instant(0), source, true, true);
         let announcement = postcard::to_stdvec(&Message::Announce { revision: 3 }).unwrap();
         replicator.handle_message(Instant(0), source, &announcement);
         let mut manifest = first.clone();
@@ -513,7 +514,13 @@ fn run_sealed_transfer(nodes: &mut [TestNode; 2], link_keys: [[u8; 32]; 2]) {
         {
             assert!(payload.len() <= MAX_SEALED_MESSAGE_LENGTH);
             if recipient.id == nodes[other].applied.member.id && rng.random_bool(0.7) {
-                transfers[other].handle_message(now, sender, &payload, &nodes[other].replicator);
+                transfers[other].handle_message(
+                    now,
+                    sender,
+                    &payload,
+                    &nodes[other].replicator,
+                    nodes[other].store.get_manifest().as_deref(),
+                );
             }
         }
     }
@@ -636,7 +643,7 @@ fn neighbor_that_slowly_sends_a_long_false_update_delays_a_short_one_by_one_time
         replicator.handle_message(now, peer, &postcard::to_stdvec(message).unwrap());
     };
     for peer in [liar, honest] {
-        replicator.handle_link_change(peer, true, true);
+        replicator.handle_link_change(Instant(0), peer, true, true);
         deliver_message(
             &mut replicator,
             Instant(0),

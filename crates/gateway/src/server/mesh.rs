@@ -1,17 +1,24 @@
-//! Analyzes the links of each census off the node's thread.
+//! Analyzes the links and the absent sites of each census off the node's thread.
 
 use super::blocking::JobClass;
 use super::state::GatewayState;
 use crate::view::mesh::{LiveMesh, MeshSurvey};
 use anyhow::Result;
 use nexbridge_api::mesh::MeshStatus;
+use nexbridge_fleet::update::PollingSites;
 use nexbridge_membership::CensusResult;
 use nexbridge_node::read_clock;
 use nexbridge_types::{GatewaySet, Instant};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::watch;
 
+/// The first list of sites follows the start of a gateway by seconds, and needs the log's answer.
+const UNFILED_RETRY_PERIOD: Duration = Duration::from_millis(250);
+const UNFILED_PERIOD: Duration = Duration::from_secs(30);
+
 pub(super) struct MeshMonitor {
+    pub polling_sites: PollingSites,
     survey: watch::Sender<MeshSurvey>,
     /// With the time of its analysis.
     mesh: watch::Sender<(Arc<LiveMesh>, Instant)>,
@@ -20,6 +27,7 @@ pub(super) struct MeshMonitor {
 impl MeshMonitor {
     pub fn new() -> Self {
         Self {
+            polling_sites: PollingSites::default(),
             survey: watch::Sender::default(),
             mesh: watch::Sender::default(),
         }
@@ -36,11 +44,12 @@ impl MeshMonitor {
         });
     }
 
-    /// Lists at most `limit` links and as many sites.
+    /// Each list has at most `limit` items.
     pub fn get_status(&self, limit: usize) -> MeshStatus {
         let (mesh, analyzed_at) = self.mesh.borrow().clone();
         let age_ms = (read_clock() - analyzed_at).as_millis();
-        mesh.get_status(age_ms as f64 / 1e3, limit)
+        let polling_sites = self.polling_sites.list_sites(read_clock());
+        mesh.get_status(age_ms as f64 / 1e3, &polling_sites, limit)
     }
 }
 
@@ -58,11 +67,26 @@ pub(super) fn monitor_mesh(state: Arc<GatewayState>) -> impl Future<Output = ()>
     }
 }
 
+/// Keeps the view informed of the sites from which the settlement log has no receipt.
+pub(super) async fn monitor_unfiled_sites(state: Arc<GatewayState>) {
+    loop {
+        let mut period = UNFILED_RETRY_PERIOD;
+        if let Some(unfiled) = state.pool.list_unfiled_sites().await {
+            state.lock_view().set_unfiled_sites(unfiled);
+            period = UNFILED_PERIOD;
+        }
+        tokio::time::sleep(period).await;
+    }
+}
+
 fn analyze_survey(state: &GatewayState, survey: &MeshSurvey) -> Result<()> {
     let manifest = (state.manifests.get_manifest()).expect("a gateway has the full manifest");
     let time_ms = state.build_status().fleet_time_ms;
     let previous = state.mesh.mesh.borrow().0.clone();
-    let (mesh, events) = previous.apply_survey(&manifest.links, survey, time_ms)?;
+    let (mut mesh, mut events) = previous.apply_survey(&manifest.links, survey, time_ms)?;
+    mesh.record_absences(&manifest, survey);
+    let polling_sites = state.mesh.polling_sites.list_sites(read_clock());
+    events.extend(mesh.detect_stranded_sites(&polling_sites, time_ms));
     state.mesh.mesh.send_replace((Arc::new(mesh), read_clock()));
     events
         .into_iter()

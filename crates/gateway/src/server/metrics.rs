@@ -317,6 +317,21 @@ fn list_gauges(
             status.unreachable_site_count.map(f64::from),
         ),
         (
+            "pending_sites",
+            "Unreachable sites that have never connected",
+            Some(status.pending_site_count.into()),
+        ),
+        (
+            "pending_capacity_joules",
+            "Nameplate capacity of the pending sites",
+            from_energy(Some(status.pending_capacity_wh)),
+        ),
+        (
+            "stranded_sites",
+            "Unreachable sites that are running, since they poll this gateway",
+            status.mesh.map(|mesh| mesh.stranded_site_count.into()),
+        ),
+        (
             "capacity_joules",
             "Nameplate capacity of all sites",
             from_energy(Some(status.total_capacity_wh)),

@@ -146,9 +146,10 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     let handle_census = Box::new(move |result| census_state.handle_census(result));
     runtime.add_service(Box::new(RoundObserver(state.clone())));
     runtime.add_service(Box::new(pool_service));
-    runtime.add_service(Box::new(ManifestService::new(manifests, move || {
-        handle.wake()
-    })));
+    runtime.add_service(Box::new(
+        ManifestService::new(manifests, move || handle.wake())
+            .with_polling_sites(state.mesh.polling_sites.clone()),
+    ));
     let census_delay = ClearingTimes::new(&parameters).census_delay;
     runtime.add_service(Box::new(
         MembershipService::with_collector(gateway_index, parameters, census_delay, handle_census)
@@ -178,6 +179,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     }
     http_runtime.spawn(monitor::monitor_fleet(state.clone()));
     http_runtime.spawn(mesh::monitor_mesh(state.clone()));
+    http_runtime.spawn(mesh::monitor_unfiled_sites(state.clone()));
     http_runtime.spawn(listener.serve(state.clone()));
     std::thread::scope(|scope| {
         scope.spawn(|| writer.process_requests(storage_queue));

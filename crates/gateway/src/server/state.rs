@@ -9,7 +9,7 @@ use super::settlement::{PoolHandle, find_inlet_alarm};
 use super::storage::Storage;
 use super::tls::Certificate;
 use crate::view::FleetView;
-use crate::view::mesh::find_mesh_alarm;
+use crate::view::mesh::{find_mesh_alarm, find_stranding_alarm};
 use nexbridge_api::quantity::format_time;
 use nexbridge_api::{Alarm, Event, EventKind, Refusal, RefusalCode, Severity, Status};
 use nexbridge_fleet::update::ManifestStore;
@@ -124,13 +124,18 @@ impl GatewayState {
         let unstored_since = Instant(self.unstored_since_us.load(Ordering::Relaxed));
         status.history_lag_s = (read_clock() - unstored_since).as_secs_f64();
         status.mesh = self.mesh.get_status(0).summary;
+        if let Some((mesh, count)) = status.mesh.as_mut().zip(status.unreachable_site_count) {
+            // A round counts a site that has connected sooner than a census does.
+            mesh.stranded_site_count = mesh.stranded_site_count.min(count);
+        }
         status
             .alarms
             .extend(status.mesh.as_ref().and_then(find_mesh_alarm));
+        (status.alarms).extend(status.mesh.as_ref().and_then(find_stranding_alarm));
         status.alarms.extend(self.find_certificate_alarm());
         let settlement = self.pool.get_status();
-        let reachable_share =
-            f64::from(status.reachable_site_count.unwrap_or(0)) / f64::from(status.site_count);
+        let reachable_share = f64::from(status.reachable_site_count.unwrap_or(0))
+            / f64::from(status.site_count - status.pending_site_count);
         (status.alarms).extend(find_inlet_alarm(&settlement, reachable_share));
         if settlement.is_stalled {
             status.alarms.push(Alarm {

@@ -17,7 +17,7 @@ pub(super) fn list_alarms(status: &Status) -> Vec<Alarm> {
         add_alarm(Severity::Critical, "No fresh figures".into());
         return alarms;
     }
-    let unreachable_count = status.unreachable_site_count.unwrap_or(0);
+    let unreachable_count = status.count_lost_sites().map_or(0, |(count, _)| count);
     let lost_capacity_wh = status.unreachable_capacity_wh.unwrap_or(0)
         + status.out_of_service_capacity_wh.unwrap_or(0);
     if status.reachable_site_count == Some(0) {
@@ -27,7 +27,7 @@ pub(super) fn list_alarms(status: &Status) -> Vec<Alarm> {
     } else if unreachable_count > 0 {
         let message = format!(
             "Unreachable sites: {unreachable_count} of {}",
-            status.site_count
+            status.site_count - status.pending_site_count
         );
         add_alarm(Severity::Warning, message);
     }

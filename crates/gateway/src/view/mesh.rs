@@ -5,7 +5,7 @@ use nexbridge_api::mesh::{FaultyLink, LinkState, MeshStatus, MeshSummary, SiteLi
 use nexbridge_api::{Alarm, Event, EventKind, Severity};
 use nexbridge_fleet::topology::Resilience;
 use nexbridge_membership::{LinkCondition, LinkFault};
-use nexbridge_types::{GatewaySet, NodeId};
+use nexbridge_types::{FleetTime, GatewaySet, Manifest, NodeId};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -18,6 +18,7 @@ type Link = (NodeId, NodeId);
 /// What one census has found.
 #[derive(Clone, Default)]
 pub struct MeshSurvey {
+    /// Sorted.
     pub reachable_sites: Vec<NodeId>,
     pub reachable_gateways: GatewaySet,
     pub link_faults: Vec<LinkFault>,
@@ -29,6 +30,8 @@ pub struct LiveMesh {
     status: MeshStatus,
     /// Those that have not worked since they were dead, also if an end has become unreachable.
     dead_links: BTreeSet<Link>,
+    /// Those that an event has named.
+    stranded_site_ids: Vec<u32>,
 }
 
 impl LiveMesh {
@@ -63,16 +66,57 @@ impl LiveMesh {
         ];
         let status = build_status(&links, &survey.reachable_sites)?;
         Ok((
-            Self { status, dead_links },
+            Self {
+                status,
+                dead_links,
+                stranded_site_ids: self.stranded_site_ids.clone(),
+            },
             events.into_iter().flatten().collect(),
         ))
     }
 
-    /// Lists at most `limit` links and as many sites.
-    pub fn get_status(&self, age_s: f64, limit: usize) -> MeshStatus {
-        let status = &self.status;
+    /// Completes [`Self::apply_survey`] with the members that `survey` lacks.
+    pub fn record_absences(&mut self, manifest: &Manifest, survey: &MeshSurvey) {
+        let ids = manifest.members.iter().map(|member| member.id);
+        let unreachable =
+            ids.filter(|id| !id.is_gateway() && survey.reachable_sites.binary_search(id).is_err());
+        self.status.unreachable_site_ids = unreachable.map(|id| id.0).collect();
+        if let Some(summary) = &mut self.status.summary {
+            summary.manifest_revision = manifest.parameters.revision;
+        }
+    }
+
+    fn list_stranded_sites(&self, polling_sites: &[NodeId]) -> Vec<u32> {
+        let ids = polling_sites.iter().map(|id| id.0);
+        Vec::from_iter(ids.filter(|id| self.status.unreachable_site_ids.binary_search(id).is_ok()))
+    }
+
+    /// Names the sites that have become stranded since the previous call. `polling_sites` are sorted.
+    pub fn detect_stranded_sites(
+        &mut self,
+        polling_sites: &[NodeId],
+        time_ms: u64,
+    ) -> Option<Event> {
+        let mut ids = self.list_stranded_sites(polling_sites);
+        let previous_ids = std::mem::replace(&mut self.stranded_site_ids, ids.clone());
+        ids.retain(|id| previous_ids.binary_search(id).is_err());
+        (!ids.is_empty())
+            .then(|| super::roster::build_event(EventKind::SitesStranded, ids, FleetTime(time_ms)))
+    }
+
+    /// Each list has at most `limit` items.
+    pub fn get_status(&self, age_s: f64, polling_sites: &[NodeId], limit: usize) -> MeshStatus {
+        let (status, stranded_ids) = (&self.status, self.list_stranded_sites(polling_sites));
         MeshStatus {
-            summary: (status.summary).map(|summary| MeshSummary { age_s, ..summary }),
+            summary: (status.summary).map(|summary| MeshSummary {
+                age_s,
+                stranded_site_count: stranded_ids.len() as u32,
+                ..summary
+            }),
+            unreachable_site_ids: Vec::from_iter(
+                status.unreachable_site_ids.iter().take(limit).copied(),
+            ),
+            stranded_site_ids: stranded_ids.into_iter().take(limit).collect(),
             faulty_links: status.faulty_links.iter().take(limit).cloned().collect(),
             weak_site_count: status.weak_site_count,
             weak_sites: status.weak_sites.iter().take(limit).cloned().collect(),
@@ -98,6 +142,16 @@ pub fn find_mesh_alarm(summary: &MeshSummary) -> Option<Alarm> {
     Some(Alarm {
         severity: Severity::Warning,
         message,
+    })
+}
+
+pub fn find_stranding_alarm(summary: &MeshSummary) -> Option<Alarm> {
+    (summary.stranded_site_count > 0).then(|| Alarm {
+        severity: Severity::Warning,
+        message: format!(
+            "Running sites without a path through the mesh: {}; run `nexbridge fleet relink --repair`",
+            summary.stranded_site_count
+        ),
     })
 }
 
@@ -184,19 +238,20 @@ fn build_status(links: &[(Link, LinkState, Option<u32>)], sites: &[NodeId]) -> R
     faulty_links.sort_by_key(|link| Reverse(link.down_s));
     let dead_link_count = list_links(LinkState::Dead).count();
     let summary = MeshSummary {
-        age_s: 0.0,
         link_count: (usable_links.len() + dead_link_count) as u32,
         dead_link_count: dead_link_count as u32,
         degraded_link_count: (faulty_links.len() - dead_link_count) as u32,
         single_link_site_count: single_link_sites.len() as u32,
         cut_point_count: resilience.dependent_site_counts.len() as u32,
         depth: resilience.depth,
+        ..MeshSummary::default()
     };
     Ok(MeshStatus {
         summary: Some(summary),
         faulty_links,
         weak_site_count: weak_sites.len() as u32,
         weak_sites,
+        ..MeshStatus::default()
     })
 }
 
@@ -261,7 +316,7 @@ mod tests {
         let mut mesh = LiveMesh::default();
         let faults = [(1, 2, DOWN), (2, 1, DOWN), (5, 0, LinkCondition::Degraded)];
         assert_eq!(apply_faults(&mut mesh, None, &faults), ["Dead links: 1-2"]);
-        let status = mesh.get_status(1.5, usize::MAX);
+        let status = mesh.get_status(1.5, &[], usize::MAX);
         let expected = MeshSummary {
             age_s: 1.5,
             link_count: 9,
@@ -270,6 +325,7 @@ mod tests {
             single_link_site_count: 1,
             cut_point_count: 2,
             depth: 4,
+            ..MeshSummary::default()
         };
         assert_eq!(status.summary, Some(expected));
         let describe_site = |site: &WeakSite| {
@@ -287,7 +343,7 @@ mod tests {
             find_mesh_alarm(&expected).unwrap().message,
             "Dead links: 1 of 9; sites on their last link: 1"
         );
-        let limited = mesh.get_status(0.0, 1);
+        let limited = mesh.get_status(0.0, &[], 1);
         assert_eq!((limited.weak_site_count, limited.weak_sites.len()), (4, 1));
         assert_eq!(limited.faulty_links[0].down_s, Some(40));
     }
@@ -298,7 +354,7 @@ mod tests {
             let mut mesh = LiveMesh::default();
             let events = apply_faults(&mut mesh, absent_site, &[(1, 2, DOWN), (3, 2, DOWN)]);
             assert!(events.is_empty());
-            let summary = mesh.get_status(0.0, 0).summary.unwrap();
+            let summary = mesh.get_status(0.0, &[], 0).summary.unwrap();
             assert_eq!(summary.link_count, expected_link_count);
             assert_eq!(find_mesh_alarm(&summary), None);
         }

@@ -8,6 +8,7 @@ mod events;
 mod integrity;
 mod limits;
 pub(crate) mod mesh;
+mod pending;
 mod ratio_shares;
 mod releases;
 mod request;
@@ -17,6 +18,7 @@ mod shortfall_log;
 mod status;
 mod submission;
 
+pub use pending::UnfiledSites;
 pub use request::{Answer, PendingAnswer, RequestSummary, VerifiedRequest};
 pub use roster::{NEVER_MS, WatchdogTimeouts};
 
@@ -216,6 +218,7 @@ impl FleetView {
                 Some((discount_sustainable_power(&report, &self.parameters), now));
         }
         self.compare_roster(now, &report);
+        self.roster.pending.handle_round(&report);
         self.round = Some(Round {
             report,
             received_at: now,
@@ -250,6 +253,11 @@ impl FleetView {
         });
         self.roster.confirm_list(self.get_fleet_time(now));
         events
+    }
+
+    /// Takes the settlement log's answer, without which no site is pending.
+    pub fn set_unfiled_sites(&mut self, unfiled: UnfiledSites) {
+        self.roster.pending.set_unfiled_sites(unfiled);
     }
 
     /// Those of the newest round, and this one.

@@ -1,5 +1,6 @@
 //! The sites that are not in service, since when, and why.
 
+use super::pending::{PendingSites, SiteTotals};
 use nexbridge_api::{Event, EventKind, Outage, OutageCause, VersionCount};
 use nexbridge_membership::{SiteReport, SiteState, SoftwareVersion};
 use nexbridge_types::{FleetTime, LevelRange, Manifest, Nameplate, NodeId};
@@ -25,13 +26,14 @@ struct UncontrolledSite {
 
 #[derive(Default)]
 pub(super) struct Roster {
-    /// Sorted by `site_id`.
+    /// Sorted by `site_id`. They do not tell which sites are pending.
     pub outages: Vec<Outage>,
     /// Increases whenever `outages` or `watchdog_timeouts` changes.
     pub version: u64,
     /// The count and capacity of the unreachable sites, once a census has listed them.
     pub unreachable: Option<(u32, i64)>,
     pub unreachable_rating_w: i64,
+    pub pending: PendingSites,
     pub versions: Vec<VersionCount>,
     /// By site id, as of the newest list that had the site.
     pub releases: BTreeMap<u32, (SoftwareVersion, LevelRange)>,
@@ -61,6 +63,20 @@ impl Roster {
         }
     }
 
+    /// Lists at most `limit`, and pending sites only as far as the others leave room.
+    pub fn list_outages(&self, limit: usize) -> Vec<Outage> {
+        let is_pending = |outage: &&Outage| self.pending.contains(outage.site_id);
+        let pending = self.outages.iter().filter(is_pending).map(|outage| Outage {
+            cause: OutageCause::Pending,
+            uncontrolled_until_ms: None,
+            ..outage.clone()
+        });
+        let others = self.outages.iter().filter(|outage| !is_pending(outage));
+        let mut outages = Vec::from_iter(others.cloned().chain(pending).take(limit));
+        outages.sort_by_key(|outage| outage.site_id);
+        outages
+    }
+
     pub fn confirm_list(&mut self, time: FleetTime) {
         self.confirmed_at = time;
         self.is_outdated = false;
@@ -82,6 +98,7 @@ impl Roster {
         (self.uncontrolled.iter())
             .filter(|site| time.0 < site.until_ms || is_excluded(site.id))
             .filter(|site| site.is_reachable || includes_unreachable)
+            .filter(|site| !self.pending.contains(site.id.0))
             .map(|site| site.rating_w)
             .sum()
     }
@@ -126,6 +143,7 @@ impl Roster {
         time: FleetTime,
     ) -> Vec<Event> {
         self.update_details(sites);
+        self.update_pending_sites(manifest, sites);
         self.uncontrolled.clear();
         self.in_service_sites.clear();
         self.out_of_service_wh = 0;
@@ -183,10 +201,12 @@ impl Roster {
                 } else {
                     since
                 };
-                (changes
-                    .entry((event_time, get_event_kind(state)))
-                    .or_default())
-                .push(site_id);
+                let kind = if self.pending.contains(site_id) {
+                    EventKind::SitesPending
+                } else {
+                    get_event_kind(state)
+                };
+                changes.entry((event_time, kind)).or_default().push(site_id);
             }
             let Some((is_reachable, cause)) = state else {
                 continue;
@@ -232,6 +252,22 @@ impl Roster {
             .into_iter()
             .map(|((time, kind), site_ids)| build_event(kind, site_ids, time))
             .collect()
+    }
+
+    fn update_pending_sites(&mut self, manifest: &Manifest, sites: &BTreeMap<NodeId, SiteReport>) {
+        let unreachable = Vec::from_iter(manifest.members.iter().filter(|member| {
+            !member.id.is_gateway()
+                && sites
+                    .get(&member.id)
+                    .is_none_or(|report| !report.state.is_reachable())
+        }));
+        let totals = SiteTotals {
+            count: unreachable.len() as i64,
+            capacity_wh: (unreachable.iter().map(|member| member.nameplate.capacity.0)).sum(),
+        };
+        let unseen = (unreachable.into_iter())
+            .filter(|member| !self.watchdog_timeouts.contains_key(&member.id.0));
+        (self.pending).apply_list(&manifest.parameters, totals, unseen);
     }
 
     fn update_details(&mut self, sites: &BTreeMap<NodeId, SiteReport>) {
@@ -285,6 +321,7 @@ fn classify_site(
 fn get_event_kind(state: Option<(bool, OutageCause)>) -> EventKind {
     match state {
         None => EventKind::SitesInService,
+        Some((_, OutageCause::Pending)) => EventKind::SitesPending,
         Some((true, OutageCause::Fault)) => EventKind::SitesOutOfService,
         Some((true, OutageCause::Maintenance)) => EventKind::SitesDrained,
         Some((true, OutageCause::Outdated)) => EventKind::SitesOutdated,
@@ -293,7 +330,7 @@ fn get_event_kind(state: Option<(bool, OutageCause)>) -> EventKind {
     }
 }
 
-fn build_event(kind: EventKind, site_ids: Vec<u32>, time: FleetTime) -> Event {
+pub(super) fn build_event(kind: EventKind, site_ids: Vec<u32>, time: FleetTime) -> Event {
     let description = match kind {
         EventKind::SitesOutOfService => "without a working battery",
         EventKind::SitesDrained => "drained for maintenance",
@@ -301,6 +338,8 @@ fn build_event(kind: EventKind, site_ids: Vec<u32>, time: FleetTime) -> Event {
             "outdated, with a release that lacks the fleet's protocol level"
         }
         EventKind::SitesUnreachable => "unreachable",
+        EventKind::SitesPending => "pending, and never connected so far",
+        EventKind::SitesStranded => "running, but without a path through the mesh",
         EventKind::SitesOfflineForMaintenance => "offline for maintenance",
         _ => "back in service",
     };

@@ -50,6 +50,9 @@ impl FleetView {
         let counted_site_count = progress.counted_site_count.min(self.parameters.site_count);
         let unsaved_site_count =
             (progress.counted_site_count).saturating_sub(progress.saved_site_count);
+        let pending = report.map_or(Default::default(), |report| {
+            (self.roster.pending).estimate_totals(&self.parameters, report)
+        });
         let mut status = Status {
             gateway: self.id.to_string(),
             gateway_version: SoftwareVersion::get_current().to_string(),
@@ -104,6 +107,8 @@ impl FleetView {
             reachable_site_count: report.map(|report| report.site_count),
             unreachable_site_count: report.map(|report| self.count_unreachable_sites(report)),
             unreachable_capacity_wh: report.map(|report| self.compute_unreachable_capacity(report)),
+            pending_site_count: pending.count as u32,
+            pending_capacity_wh: pending.capacity_wh,
             uncontrolled_w: report
                 .and_then(|report| self.compute_uncontrolled_power(now, report, audit)),
             out_of_service_capacity_wh: report.map(|report| {
@@ -251,7 +256,7 @@ impl FleetView {
             is_current: !self.roster.is_outdated
                 && (self.get_fresh_report(now)).is_some_and(|report| self.matches_roster(report)),
             outage_count: self.roster.outages.len(),
-            outages: self.roster.outages.iter().take(limit).cloned().collect(),
+            outages: self.roster.list_outages(limit),
         }
     }
 

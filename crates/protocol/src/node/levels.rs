@@ -41,7 +41,7 @@ impl Node {
                 (self.events).extend(
                     channels.map(|channel| (Some(*channel), ServiceEvent::LinkDown { peer })),
                 );
-            } else if is_supported && !was_supported {
+            } else if is_supported && !was_supported && !self.neighbors[index].is_removed {
                 // The services have missed the start of this session, and its messages.
                 self.replace_link(now, index);
             }

@@ -17,55 +17,64 @@ impl Node {
                 controller.set_nameplate(manifest.member.nameplate);
             }
         }
-        if old.has_same_links(&manifest) {
-            for (neighbor, member) in self.neighbors.iter_mut().zip(&manifest.neighbors) {
-                neighbor.link.peer = member.clone();
-            }
-        } else {
-            self.rebuild_links(now);
-        }
+        self.update_links(now);
         self.update_inlet_link(now);
         self.handle_level_change(now, old.parameters.protocol_level);
         self.events
             .push_back((None, ServiceEvent::ManifestChanged(manifest)));
     }
 
-    /// Matches the links to the manifest, and keeps the sessions of neighbors whose keys are unchanged.
-    pub(super) fn rebuild_links(&mut self, now: Instant) {
-        let mut old_neighbors = std::mem::take(&mut self.neighbors);
-        let build_neighbor = |member: &Member| {
-            let is_same_peer =
-                |old: &Neighbor| (old.link.peer.id, old.link.peer.keys) == (member.id, member.keys);
-            let mut neighbor = match old_neighbors.iter().position(is_same_peer) {
-                Some(index) => old_neighbors.swap_remove(index),
-                None => Neighbor::new(Link::new(
-                    now,
-                    &self.identity,
-                    member.clone(),
-                    &mut self.entropy,
-                )),
-            };
-            neighbor.link.peer = member.clone();
-            neighbor
-        };
-        self.neighbors = self.manifest.neighbors.iter().map(build_neighbor).collect();
-        for removed in old_neighbors.iter().filter(|old| old.link.liveness.is_up()) {
-            self.events.push_back((
-                None,
-                ServiceEvent::LinkDown {
-                    peer: removed.link.peer.id,
-                },
-            ));
+    /// Matches the links to the manifest. A link keeps its session and its index unless the peer's keys have changed, so
+    /// the open epochs continue: to them a removed link has been reset, and an added one was down at their start.
+    pub(super) fn update_links(&mut self, now: Instant) {
+        for link_index in 0..self.neighbors.len() {
+            let Neighbor {
+                link, is_removed, ..
+            } = &mut self.neighbors[link_index];
+            let mut members = self.manifest.neighbors.iter();
+            match members.find(|member| (member.id, member.keys) == (link.peer.id, link.peer.keys))
+            {
+                _ if *is_removed => {}
+                Some(member) => link.peer.clone_from(member),
+                None => self.remove_link(now, link_index),
+            }
         }
-        (self.peers, self.up_links) = self
-            .neighbors
-            .iter()
-            .map(|Neighbor { link, .. }| (link.peer.id, link.liveness.is_up()))
-            .unzip();
-        self.link_timeouts = vec![now; self.neighbors.len()];
-        self.pending_links = 0;
+        for member in self.manifest.neighbors.clone() {
+            if self.find_link_index(member.id).is_none() {
+                self.add_link(now, member);
+            }
+        }
+        self.rounds.epochs.set_peers(&self.peers);
+    }
+
+    /// Leaves a link that has neither an address nor a session, and so sends nothing.
+    fn remove_link(&mut self, now: Instant, link_index: usize) {
+        self.neighbors[link_index].link.peer.address = None;
+        self.replace_link(now, link_index);
+        self.neighbors[link_index].is_removed = true;
+        self.run_rounds(now, |rounds, context| {
+            rounds.ratio.remove_link(link_index);
+            rounds.epochs.reset_link(link_index);
+            rounds.handle_link_failure(context, link_index);
+        });
+    }
+
+    /// Takes the index of a removed link if there is one, preferably with the same peer, so that no id has two.
+    fn add_link(&mut self, now: Instant, member: Member) {
+        let id = member.id;
+        let neighbor = Neighbor::new(Link::new(now, &self.identity, member, &mut self.entropy));
+        let free_index = (0..self.neighbors.len())
+            .filter(|&index| self.neighbors[index].is_removed)
+            .min_by_key(|&index| self.peers[index] != id);
+        match free_index {
+            Some(index) => (self.neighbors[index], self.peers[index]) = (neighbor, id),
+            None => {
+                self.neighbors.push(neighbor);
+                self.peers.push(id);
+                self.up_links.push(false);
+                self.link_timeouts.push(now);
+            }
+        }
         self.mark_all_links_pending();
-        self.rounds.epochs.detach_all(&self.peers);
-        self.rounds.ratio.discard_instances();
     }
 }

@@ -141,7 +141,7 @@ impl Node {
         if let Some(controller) = &mut node.command.controller {
             controller.set_status_noise(StatusNoise::from_secret(secret));
         }
-        node.rebuild_links(now);
+        node.update_links(now);
         node.update_inlet_link(now);
         Ok(node)
     }
@@ -161,7 +161,13 @@ impl Node {
             round_trip: link.liveness.get_round_trip(),
             peer_levels: link.get_peer_levels(),
         };
-        self.neighbors.iter().map(build_status).collect()
+        let neighbors = self
+            .neighbors
+            .iter()
+            .filter(|neighbor| !neighbor.is_removed);
+        let mut statuses = Vec::from_iter(neighbors.map(build_status));
+        statuses.sort_by_key(|status| status.peer);
+        statuses
     }
 
     /// The owner's controls. `None` at a gateway.
@@ -414,6 +420,7 @@ impl Node {
     }
 
     fn find_link_index(&self, peer: NodeId) -> Option<usize> {
-        self.peers.iter().position(|id| *id == peer)
+        let index = self.peers.iter().position(|id| *id == peer)?;
+        (!self.neighbors[index].is_removed).then_some(index)
     }
 }

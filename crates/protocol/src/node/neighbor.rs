@@ -28,6 +28,8 @@ pub struct Neighbor {
     discarded_segment: Option<(Channel, u16)>,
     /// Whether the next `LinkUp` is the first of a session.
     pub is_new_session: bool,
+    /// The manifest no longer lists the peer. The link stays down until another one takes its index.
+    pub is_removed: bool,
 }
 
 impl Neighbor {
@@ -40,6 +42,7 @@ impl Neighbor {
             streams: Vec::new(),
             discarded_segment: None,
             is_new_session: true,
+            is_removed: false,
         }
     }
 

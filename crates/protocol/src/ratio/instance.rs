@@ -183,15 +183,30 @@ impl<const N: usize> Instance<N> {
     }
 
     fn run_exchange(&mut self, context: &mut Context) {
-        for (link_index, _) in (context.up_links.iter().enumerate()).filter(|(_, is_up)| !**is_up) {
-            self.mixer.handle_link_failure(link_index);
+        for (link_index, is_up) in context.up_links.iter().enumerate() {
+            if !is_up && self.has_link(link_index) {
+                self.mixer.handle_link_failure(link_index);
+            }
         }
         self.mixer.run_exchange(context.rng);
         self.unsent_links = self.links;
     }
 
+    /// It lacks those that a manifest has added since its start.
+    fn has_link(&self, link_index: usize) -> bool {
+        self.links >> link_index & 1 != 0
+    }
+
+    pub fn remove_link(&mut self, link_index: usize) {
+        if self.has_link(link_index) {
+            self.mixer.handle_link_failure(link_index);
+            self.links &= !(1 << link_index);
+            self.unsent_links &= self.links;
+        }
+    }
+
     pub fn handle_frame(&mut self, link_index: usize, frame: MixFrame<N>) {
-        if frame.instance_id == self.id {
+        if frame.instance_id == self.id && self.has_link(link_index) {
             self.mixer.handle_message(link_index, frame.message);
         }
     }

@@ -54,6 +54,10 @@ impl<const N: usize> Instances<N> {
         Some((instance.start, instance.get_mass()))
     }
 
+    pub fn remove_link(&mut self, link_index: usize) {
+        (self.open.iter_mut()).for_each(|instance| instance.remove_link(link_index));
+    }
+
     pub fn handle_frame(&mut self, link_index: usize, frame: MixFrame<N>) {
         (self.open.iter_mut()).for_each(|instance| instance.handle_frame(link_index, frame));
     }

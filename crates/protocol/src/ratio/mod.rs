@@ -196,7 +196,13 @@ impl RatioConsensus {
         })
     }
 
-    /// Must follow a pause, and a change of the link indexes.
+    /// Another peer may take the link's index, and must get none of its running sums.
+    pub fn remove_link(&mut self, link_index: usize) {
+        self.mean_instances.remove_link(link_index);
+        self.diffusion_instances.remove_link(link_index);
+    }
+
+    /// Must follow a pause.
     pub fn discard_instances(&mut self) {
         self.mean_instances = Instances::default();
         self.diffusion_instances = Instances::default();

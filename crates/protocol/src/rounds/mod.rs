@@ -482,6 +482,7 @@ impl Rounds {
             follows_basis: input.follows_basis,
             engine,
             repetitions: Repetitions::new(links.link_count),
+            removed_links: 0,
             is_detached: false,
             is_collected: false,
         };

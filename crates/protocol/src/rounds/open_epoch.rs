@@ -18,7 +18,9 @@ pub struct OpenEpoch {
     pub follows_basis: bool,
     pub engine: DispatchEpoch,
     pub repetitions: Repetitions,
-    /// Set when the node's links have changed, after which the engine's link indexes are void.
+    /// Bit `i` is set if link `i` has been removed since the start. A peer that has its index now is not counted by it.
+    pub removed_links: u64,
+    /// Set once the node has adopted this epoch's result or a later one, which ends its part in the gather.
     pub is_detached: bool,
     /// Whether this node has read the totals from its own engine.
     pub is_collected: bool,

@@ -78,17 +78,32 @@ impl OpenEpochs {
         self.epochs.drain(..self.find_index(id).unwrap_or(0));
     }
 
-    /// Ends this node's part in every gather, because its link indexes are now those of `peers`.
-    pub fn detach_all(&mut self, peers: &[NodeId]) {
+    /// Takes the peers by link index, whose number never falls. The open gathers do not count an added link.
+    pub fn set_peers(&mut self, peers: &[NodeId]) {
         self.peers = peers.into();
-        self.iterate_attached()
-            .for_each(|epoch| epoch.is_detached = true);
-        for confirmation in &mut self.confirmations {
-            confirmation.counted_links = 0;
+        for epoch in &mut self.epochs {
+            epoch.engine.extend_links(peers.len());
+            epoch.repetitions.extend_links(peers.len());
         }
-        self.unsent_declines.clear();
-        self.early_offers = EarlyOffers::default();
-        self.history.abandon_epochs();
+    }
+
+    /// Ends a link that both ends remove, as if its peer had reset it. Another peer may take its index.
+    pub fn reset_link(&mut self, link_index: usize) {
+        for index in 0..self.epochs.len() {
+            let epoch = &mut self.epochs[index];
+            if !epoch.is_detached {
+                let previous_sum = epoch.engine.get_sum();
+                (epoch.engine)
+                    .handle_message(link_index, &GatherMessage::Reset(Reset::Acknowledgement));
+                self.handle_step(index, previous_sum);
+            }
+            self.epochs[index].removed_links |= 1 << link_index;
+        }
+        for confirmation in &mut self.confirmations {
+            confirmation.counted_links &= !(1 << link_index);
+        }
+        self.unsent_declines
+            .retain(|(index, _)| *index != link_index);
     }
 
     /// Whether the total of epoch `id` is known to count this node. The proof normally arrives with the
@@ -297,7 +312,7 @@ impl OpenEpochs {
         let counted_links = if epoch.is_detached {
             0
         } else {
-            epoch.engine.get_summed_links()
+            epoch.engine.get_summed_links() & !epoch.removed_links
         };
         self.confirmations.truncate(MAX_OPEN_EPOCH_COUNT - 1);
         self.confirmations.push_front(Confirmation {

@@ -31,6 +31,10 @@ impl Repetitions {
         }
     }
 
+    pub fn extend_links(&mut self, link_count: usize) {
+        self.links.resize(link_count, LinkRepetition::default());
+    }
+
     /// Takes a message that is sent `now`, and returns whether it is only a copy.
     pub fn record_send(
         &mut self,

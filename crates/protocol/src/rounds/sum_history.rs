@@ -76,10 +76,6 @@ impl SumHistory {
         });
     }
 
-    pub(super) fn abandon_epochs(&self) {
-        (self.lock_epochs().iter_mut()).for_each(|epoch| epoch.active_links = 0);
-    }
-
     /// `new_sum` is the sum of `engine`, if its last step has changed that.
     pub(super) fn record_step(
         &self,

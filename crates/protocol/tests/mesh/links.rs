@@ -226,13 +226,13 @@ fn change_of_a_link_keeps_the_sums_for_an_audit() {
     let history = network.hosts[2].node.get_sum_history();
     let audited_id = history.lock_epochs().back().unwrap().id;
     let mut manifest = network.hosts[2].node.get_manifest().clone();
-    manifest.neighbors.remove(0);
+    manifest.neighbors[0] = network.manifest.members[0].clone();
     network.hosts[2].observer.output = Some(ServiceOutput::ApplyManifest(Box::new(manifest)));
     network.run_for(3.0);
     let epochs = history.lock_epochs();
     let audited = epochs.iter().find(|epoch| epoch.id == audited_id).unwrap();
     assert_eq!(*audited.peers, [NodeId(1), NodeId(3)]);
-    assert_eq!(*epochs.back().unwrap().peers, [NodeId(3)]);
+    assert_eq!(*epochs.back().unwrap().peers, [NodeId(0), NodeId(3)]);
 }
 
 #[derive(Default)]

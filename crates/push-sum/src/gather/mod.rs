@@ -107,6 +107,12 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         gather
     }
 
+    /// Adds links up to `link_count`, like links that were down at the start.
+    pub fn extend_links(&mut self, link_count: usize) {
+        assert!((self.links.len()..=64).contains(&link_count));
+        self.links.resize(link_count, Link::new(0, false, false));
+    }
+
     pub fn handle_message(&mut self, link_index: usize, message: &GatherMessage<Sum<N>>) {
         let link = &mut self.links[link_index];
         let get_progress = |link: &Link<N>| {

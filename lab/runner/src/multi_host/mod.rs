@@ -86,7 +86,7 @@ pub fn run_host_share(
     options: &RunOptions,
     host_options: &HostOptions,
 ) -> Result<PathBuf> {
-    crate::host::reject_lies(scenario)?;
+    crate::host::reject_simulator_faults(scenario)?;
     let layout = Layout::load(&host_options.hosts_path, scenario)?;
     let (host_index, start_unix_s) = (host_options.host_index, host_options.start_unix_s);
     ensure!(

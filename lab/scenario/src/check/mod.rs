@@ -27,6 +27,7 @@ pub use fault_cost::FAULT_COST_RULES;
 pub use figures::{BalancePhase, ClearingFigures, Distribution, Figures};
 pub use reference::CentralDispatcher;
 pub use report::{Promise, Report, Rule, Verdict};
+pub use topology::are_relinks_neutral;
 pub use tracking::{FaultEventFigures, PowerError, SetpointFigures, TrackingFigures};
 
 pub(crate) use balance::BAND_POINTS;

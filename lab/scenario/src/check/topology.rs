@@ -1,8 +1,10 @@
 //! The true components of the mesh over time, derived from the links and the faults.
 
 use crate::{Fault, FaultAction, NetworkModel, Scenario, Traces};
+use nexbridge_tables::Link;
 use nexbridge_types::NodeId;
 use petgraph::unionfind::UnionFind;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// The lowest node index in a component. Gateways follow the sites.
@@ -90,7 +92,7 @@ impl Topology {
         faults: &[Fault],
         event_times: &[f64],
     ) -> Self {
-        let mesh = Mesh::new(scenario, traces, faults);
+        let mesh = Mesh::new(scenario, [&scenario.links, &traces.gateway_links], faults);
         let mut start_times = [&[0.0], event_times].concat();
         start_times.dedup();
         let end_times = start_times.iter().skip(1).copied().chain([f64::INFINITY]);
@@ -136,6 +138,24 @@ impl Topology {
     }
 }
 
+/// Whether every fault leaves the same components with any mix of the old and the new links. A node applies a revision
+/// when it learns of it, so only then does [`Topology`] hold with `scenario.links` throughout.
+pub fn are_relinks_neutral(scenario: &Scenario, gateway_links: &[Link]) -> bool {
+    let changed_links = BTreeSet::from_iter(scenario.relinks.iter().map(|row| row.link));
+    let mut permanent_links = scenario.links.clone();
+    permanent_links.retain(|link| !changed_links.contains(link));
+    let all_links = Vec::from_iter(permanent_links.iter().copied().chain(changed_links));
+    let meshes = [permanent_links, all_links]
+        .map(|links| Mesh::new(scenario, [&links, gateway_links], &scenario.faults));
+    let fault_times = (scenario.faults.iter()).flat_map(|fault| [fault.time_s, fault.get_end_s()]);
+    fault_times.chain([0.0]).all(|time_s| {
+        let [first, second] = meshes
+            .each_ref()
+            .map(|mesh| mesh.build_segment(time_s, time_s));
+        first.has_same_membership(&second) && first.gateway_labels == second.gateway_labels
+    })
+}
+
 struct Mesh<'a> {
     scenario: &'a Scenario,
     faults: &'a [Fault],
@@ -153,15 +173,12 @@ fn find_node_index(scenario: &Scenario, id: NodeId) -> Option<usize> {
 }
 
 impl<'a> Mesh<'a> {
-    fn new(scenario: &'a Scenario, traces: &Traces, faults: &'a [Fault]) -> Self {
+    fn new(scenario: &'a Scenario, links: [&[Link]; 2], faults: &'a [Fault]) -> Self {
         // Every manifest links the gateways pairwise, which `gateway_links.csv` cannot express.
         let gateway_pairs = (0..scenario.settings.gateway_count).flat_map(|higher| {
             (0..higher).map(move |lower| [lower, higher].map(NodeId::from_gateway_index).into())
         });
-        let links = scenario
-            .links
-            .iter()
-            .chain(&traces.gateway_links)
+        let links = (links.into_iter().flatten())
             .copied()
             .chain(gateway_pairs)
             .filter_map(|(a, b)| {

@@ -214,6 +214,7 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Generat
     let setpoints = generate_setpoints(options, ids.len(), &mut options.create_rng(2))?;
     Ok(Scenario {
         limits: Vec::new(),
+        relinks: Vec::new(),
         prices: Vec::new(),
         sites: generate_sites(options, &ids, &mut options.create_rng(1))?,
         inverters,

@@ -4,6 +4,7 @@ pub(crate) mod faults;
 pub(crate) mod fleet;
 mod limits;
 mod outages;
+mod relinks;
 mod settlement;
 
 use crate::commands::{check_history, generate_plan, record_history};
@@ -39,6 +40,8 @@ pub enum Campaign {
     /// The seeds of `General` with caps on circulating power that change. Half have imperfect inverters, and half of
     /// those inexact timers.
     Limits,
+    /// The seeds of `General` with revisions that move links.
+    Relinks,
     /// Faults during clearings, lost disks and changing prices, judged on P3 and P4. Dispatch has no
     /// calm to meet its deadlines in.
     Settlement,
@@ -46,6 +49,8 @@ pub enum Campaign {
     LongSettlement,
     /// The seeds of `Settlement`, in which every site or every second one without a gateway link is an inlet.
     Inlets,
+    /// The seeds of `Settlement` with revisions that move links.
+    SettlementRelinks,
     /// Stops, releases, setpoints and changes of the keys from many clients, with wrong clocks. It is judged by
     /// [`check_history`], and no scenario describes it whole.
     Commands,
@@ -61,6 +66,7 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
         | Campaign::Diffuse
         | Campaign::Inverters
         | Campaign::Timers
+        | Campaign::Relinks
         | Campaign::Limits => {
             let site_counts = match campaign {
                 Campaign::Large => fleet::LARGE_SITE_COUNTS,
@@ -71,7 +77,9 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
             scenario.faults = faults::generate_faults(&scenario, rng);
             scenario
         }
-        Campaign::Settlement => settlement::generate_scenario(&settlement::SHORT_INTERVALS, rng)?,
+        Campaign::Settlement | Campaign::SettlementRelinks => {
+            settlement::generate_scenario(&settlement::SHORT_INTERVALS, rng)?
+        }
         Campaign::Inlets => {
             let mut scenario = settlement::generate_scenario(&settlement::SHORT_INTERVALS, rng)?;
             scenario.settings.sites_per_inlet = 1 + (seed % 2) as u32;
@@ -95,7 +103,18 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
         simulation.get_network(),
         rng,
     );
+    let (manifest, gateway_links) = (
+        simulation.get_manifest().clone(),
+        simulation.list_gateway_links().to_vec(),
+    );
+    drop(simulation);
     scenario.faults.extend(partitions);
+    // The partitions that bursts of loss cause were derived from the first links.
+    if matches!(campaign, Campaign::Relinks | Campaign::SettlementRelinks)
+        && scenario.settings.loss_burst_s == 0.0
+    {
+        scenario = relinks::draw_relinks(scenario, (&manifest, &gateway_links), rng);
+    }
     let mut campaign = campaign;
     if campaign == Campaign::Limits {
         use Campaign::*;
@@ -209,7 +228,10 @@ fn run_seed(
         .filter(|promise| {
             !matches!(
                 campaign,
-                Campaign::Settlement | Campaign::LongSettlement | Campaign::Inlets
+                Campaign::Settlement
+                    | Campaign::LongSettlement
+                    | Campaign::Inlets
+                    | Campaign::SettlementRelinks
             ) || ["P3", "P4"].contains(&promise.id)
         })
         .flat_map(|promise| &promise.rules);

@@ -4,10 +4,12 @@ mod control_room;
 mod evidence;
 mod limits;
 mod mean_use;
+pub(crate) mod revisions;
 
 pub use mean_use::MeanUse;
 
 use crate::audit::Audit;
+use crate::authority::SimulatedAuthority;
 use crate::capture::{Capture, Recorder};
 use crate::clock::{NEVER, TimeBase, WALL_ORIGIN};
 use crate::executor::run_windows;
@@ -91,6 +93,8 @@ pub struct Simulation<'a> {
     operator: Operator,
     limit_changes: limits::LimitChanges,
     authority_secret: SecretKey,
+    /// Only in a run that changes links or members.
+    authority: Option<SimulatedAuthority>,
     /// Sorted by time.
     actions: VecDeque<(Instant, Action)>,
     now: Instant,
@@ -216,6 +220,7 @@ impl<'a> Simulation<'a> {
             shards,
             operator: Operator::new(fleet.operator),
             authority_secret: fleet.authority,
+            authority: None,
             actions: build_schedule(scenario, time_base),
             now: Instant(0),
             window_index: 0,
@@ -227,6 +232,9 @@ impl<'a> Simulation<'a> {
         };
         if !scenario.limits.is_empty() {
             simulation.enable_command_services();
+        }
+        if !scenario.relinks.is_empty() {
+            simulation.prepare_relinks()?;
         }
         Ok(simulation)
     }
@@ -306,6 +314,7 @@ impl<'a> Simulation<'a> {
             if self.now == sample_time {
                 self.record_samples();
                 self.answer_time_alarms();
+                self.publish_revisions();
                 self.next_sample_s += 1;
             }
             while let Some((_, action)) = self.actions.pop_front_if(|(time, _)| *time <= self.now) {
@@ -449,6 +458,9 @@ impl<'a> Simulation<'a> {
             }
             Action::ChangeLimit(row) => self.change_limit(row),
             Action::RetryLimitOrders => self.retry_limit_orders(),
+            Action::CommitChange(change) => {
+                (self.commit_change(&change)).expect("`prepare_relinks` has checked the change");
+            }
             Action::ReplaySetpoints(id) => {
                 for setpoint in self.operator.history.clone() {
                     self.replay_setpoint(id, &setpoint);

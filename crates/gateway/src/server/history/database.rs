@@ -10,7 +10,7 @@ fn list_migrations() -> [String; 4] {
     [
         "ALTER TABLE power ADD COLUMN min_age_ms INTEGER; ALTER TABLE power ADD COLUMN max_age_ms INTEGER;".into(),
         "ALTER TABLE power ADD COLUMN is_command_known INTEGER;".into(),
-        "ALTER TABLE power ADD COLUMN ratio_mean_site_count INTEGER; ALTER TABLE power ADD COLUMN is_curve_from_ratio INTEGER;".into(),
+        "ALTER TABLE power ADD COLUMN ratio_mean_site_count INTEGER; ALTER TABLE power ADD COLUMN is_curve_from_ratio INTEGER; ALTER TABLE power ADD COLUMN pending_site_count INTEGER;".into(),
         digests::build_migration(),
     ]
 }

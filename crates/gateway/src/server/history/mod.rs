@@ -205,8 +205,9 @@ fn insert_status(connection: &Connection, status: &Status, is_command_known: boo
     if shortfall_w.is_some() {
         delete_future_rows(connection, time_ms)?;
     }
-    let mut insert = connection
-        .prepare_cached("INSERT OR IGNORE INTO power VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
+    let mut insert = connection.prepare_cached(
+        "INSERT OR IGNORE INTO power VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+    )?;
     let row_count = insert.execute(params![
         time_ms as i64,
         status.commanded_w,
@@ -219,6 +220,7 @@ fn insert_status(connection: &Connection, status: &Status, is_command_known: boo
         is_command_known,
         measured.and_then(|status| status.ratio_mean_site_count),
         measured.and_then(|status| status.ratio_consensus.is_curve_from_ratio),
+        measured.map(|status| status.pending_site_count),
     ])?;
     if row_count == 0 {
         return Ok(());
@@ -434,7 +436,7 @@ impl HistoryReader {
             HistoryTable::Power => (
                 POWER,
                 "power",
-                "commanded_w,delivered_w,shortfall_w,circulating_w,unreachable_site_count,min_age_ms,max_age_ms,is_command_known,ratio_mean_site_count,is_curve_from_ratio",
+                "commanded_w,delivered_w,shortfall_w,circulating_w,unreachable_site_count,min_age_ms,max_age_ms,is_command_known,ratio_mean_site_count,is_curve_from_ratio,pending_site_count",
             ),
             HistoryTable::Commands => (
                 COMMANDS,

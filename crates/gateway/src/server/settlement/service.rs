@@ -214,6 +214,16 @@ impl PoolHandle {
         }))));
     }
 
+    /// Returns `None` unless the log is current.
+    pub async fn list_unfiled_sites(&self) -> Option<crate::view::UnfiledSites> {
+        let query = self.run_job(|pool| {
+            let revision = pool.get_manifest().parameters.revision;
+            let ids = pool.list_unfiled_sites(nexbridge_node::read_clock());
+            Ok(ids.map(|ids| crate::view::UnfiledSites { revision, ids }))
+        });
+        query.await.ok()?
+    }
+
     /// Runs `job` on the pool's thread.
     pub(super) async fn run_job<T: Send + 'static>(
         &self,

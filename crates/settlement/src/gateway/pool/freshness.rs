@@ -9,7 +9,8 @@ use crate::gateway::store::{Disk, Store};
 use crate::gateway::tables::{HEADERS, IS_LOG_CONFIRMED};
 use crate::{Acknowledgement, Certified, GatewayKeys};
 use nexbridge_log::ReadIndex;
-use nexbridge_types::Instant;
+use nexbridge_types::{Instant, NodeId};
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
@@ -55,6 +56,16 @@ impl<D: Disk> Pool<D> {
             self.step_deadline = time;
         }
         self.has_applied_log_since(time) && !self.has_unknown_decision()
+    }
+
+    /// Returns the sites of the manifest from which the log has no receipt, or `None` unless it is current.
+    pub fn list_unfiled_sites(&self, now: Instant) -> Option<BTreeSet<NodeId>> {
+        let ids = self.manifest.members.iter().map(|member| member.id);
+        let state = self.store.get_state();
+        (self.is_recently_current(now)).then(|| {
+            ids.filter(|id| !id.is_gateway() && state.find_chain(*id).is_none())
+                .collect()
+        })
     }
 
     pub(super) fn is_recently_current(&self, now: Instant) -> bool {

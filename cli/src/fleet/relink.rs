@@ -1,0 +1,121 @@
+//! `nexbridge fleet relink`.
+
+use super::change::{ChangeOptions, commit_live_change};
+use super::format_list;
+use super::live_state::{fetch_live_state, load_live_state};
+use anyhow::{Context, Result};
+use nexbridge_fleet::FleetDirectory;
+use nexbridge_fleet::authority::Authority;
+use nexbridge_fleet::change::{Change, LinkChanges, plan_repair};
+use nexbridge_tables::{Link, read_links};
+use nexbridge_types::{Manifest, NodeId};
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("changes").required(true).multiple(true))]
+pub struct Arguments {
+    /// Replace the dead links, and give every running site working ones
+    #[arg(long, group = "changes", conflicts_with_all = ["add", "remove", "links"])]
+    repair: bool,
+    /// Links to add, such as 5-11 or 5-g0
+    #[arg(long, group = "changes", value_name = "A-B", num_args = 1.., value_delimiter = ',', value_parser = parse_link)]
+    add: Vec<Link>,
+    /// Links to remove
+    #[arg(long, group = "changes", value_name = "A-B", num_args = 1.., value_delimiter = ',', value_parser = parse_link)]
+    remove: Vec<Link>,
+    /// Replace all links between sites with those of a links.csv
+    #[arg(long, group = "changes", value_name = "FILE", conflicts_with_all = ["add", "remove"])]
+    links: Option<PathBuf>,
+    /// Check and list the changes, and sign nothing
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    options: ChangeOptions,
+}
+
+fn parse_link(text: &str) -> Result<Link, &'static str> {
+    let parse_ends = || {
+        let (a, b) = text.split_once('-')?;
+        let [a, b] = [a, b].map(|end| end.trim().parse::<NodeId>().ok());
+        Some((a?.min(b?), a?.max(b?)))
+    };
+    parse_ends().ok_or("expected two ids with a hyphen, such as 5-11 or 5-g0")
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let options = &arguments.options;
+    let mut authority = Authority::open(&FleetDirectory::new(&options.connection.fleet))?;
+    let changes = if arguments.repair {
+        plan_live_repair(&mut authority, options)?
+    } else {
+        load_live_state(&mut authority, options)?;
+        match &arguments.links {
+            Some(path) => compare_links(authority.get_manifest(), path)?,
+            None => LinkChanges {
+                added: BTreeSet::from_iter(arguments.add),
+                removed: BTreeSet::from_iter(arguments.remove),
+            },
+        }
+    };
+    if changes.is_empty() {
+        println!("No link is to change, so nothing was signed.");
+        return Ok(());
+    }
+    let format_links = |links: &BTreeSet<Link>| {
+        let names = links.iter().map(|(a, b)| format!("{a}-{b}"));
+        if arguments.dry_run && !links.is_empty() {
+            Vec::from_iter(names).join(" ")
+        } else {
+            format_list(names)
+        }
+    };
+    println!("Add:     {}", format_links(&changes.added));
+    println!("Remove:  {}", format_links(&changes.removed));
+    // No part is signed unless the whole is valid.
+    Change::Relink(changes.clone())
+        .derive_live_manifest(authority.get_manifest(), authority.get_live_state())?;
+    if !arguments.dry_run {
+        for part in changes.split_into_revisions() {
+            commit_live_change(&mut authority, Change::Relink(part), options)?;
+        }
+    }
+    Ok(())
+}
+
+fn plan_live_repair(authority: &mut Authority, options: &ChangeOptions) -> Result<LinkChanges> {
+    let live = fetch_live_state(
+        authority.get_manifest(),
+        &options.connection.create_client()?,
+    )
+    .context("a repair needs the state of the links")?;
+    let plan = plan_repair(authority.get_manifest(), &live)?;
+    if !plan.underconnected_sites.is_empty() {
+        let sites = plan.underconnected_sites.iter();
+        eprintln!(
+            "warning: too few running sites have an address, a free link and the IP version for these sites, which keep \
+             fewer working links than required: {}",
+            format_list(sites.map(|(id, _)| id))
+        );
+    }
+    let silent_sites = Vec::from_iter(live.absent_sites.difference(&live.stranded_sites));
+    if !silent_sites.is_empty() {
+        println!(
+            "Unreachable sites that do not poll the gateways keep their links: {}. If one is running, link it with --add.",
+            format_list(silent_sites)
+        );
+    }
+    authority.set_live_state(live);
+    Ok(plan.changes)
+}
+
+fn compare_links(manifest: &Manifest, path: &Path) -> Result<LinkChanges> {
+    let links = read_links(path, None)?.into_iter();
+    let new = BTreeSet::from_iter(links.map(|(a, b)| (a.min(b), a.max(b))));
+    let old =
+        BTreeSet::from_iter((manifest.links.iter().copied()).filter(|link| !link.1.is_gateway()));
+    Ok(LinkChanges {
+        added: &new - &old,
+        removed: &old - &new,
+    })
+}

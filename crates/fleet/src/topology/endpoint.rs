@@ -1,0 +1,92 @@
+//! Which nodes can exchange datagrams, as far as the manifest tells.
+
+use nexbridge_tables::Link;
+use nexbridge_types::manifest::IpVersions;
+use nexbridge_types::{Manifest, Member, NodeId};
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Endpoint {
+    /// `None` for a node that only connects outward.
+    pub(super) address: Option<IpAddr>,
+    versions: IpVersions,
+}
+
+impl Endpoint {
+    /// For a mesh without addresses: it can link to every other such endpoint.
+    pub const UNRESTRICTED: Self = Self {
+        address: Some(IpAddr::V4(Ipv4Addr::LOCALHOST)),
+        versions: IpVersions::Both,
+    };
+
+    /// Whether this node can start the handshake of a link to `peer`.
+    pub(super) fn can_connect_to(self, peer: Self) -> bool {
+        (peer.address).is_some_and(|address| supports_address(self.versions, address))
+    }
+
+    pub fn can_link_to(self, peer: Self) -> bool {
+        self.can_connect_to(peer) || peer.can_connect_to(self)
+    }
+
+    /// Completes a sentence about a link for which [`Self::can_link_to`] is false.
+    pub fn describe_obstacle(self, peer: Self) -> &'static str {
+        if self.address.or(peer.address).is_none() {
+            "neither end has an address"
+        } else {
+            "one end uses IPv4 and the other IPv6"
+        }
+    }
+}
+
+fn get_version(address: IpAddr) -> IpVersions {
+    if address.to_canonical().is_ipv4() {
+        IpVersions::Ipv4
+    } else {
+        IpVersions::Ipv6
+    }
+}
+
+pub(crate) fn supports_address(versions: IpVersions, address: IpAddr) -> bool {
+    versions == IpVersions::Both || versions == get_version(address)
+}
+
+/// Returns one per member. `members` must be the whole fleet.
+pub fn list_endpoints(members: &[Member]) -> Vec<Endpoint> {
+    let get_address = |member: &Member| Some(member.address?.ip());
+    let versions = members.iter().filter_map(get_address).map(get_version);
+    let ipv6_count = (versions.clone().filter(|other| *other == IpVersions::Ipv6)).count();
+    let usual_version = if 2 * ipv6_count > versions.count() {
+        IpVersions::Ipv6
+    } else {
+        IpVersions::Ipv4
+    };
+    let build_endpoint = |member: &Member| Endpoint {
+        address: get_address(member),
+        versions: (member.ip_versions)
+            .or(get_address(member).map(get_version))
+            .unwrap_or(usual_version),
+    };
+    members.iter().map(build_endpoint).collect()
+}
+
+/// Like [`list_endpoints`], by id.
+pub fn map_endpoints(members: &[Member]) -> BTreeMap<NodeId, Endpoint> {
+    let ids = members.iter().map(|member| member.id);
+    ids.zip(list_endpoints(members)).collect()
+}
+
+/// Returns those of `links` that cannot work, each with the reason.
+///
+/// # Panics
+/// If a link names an id that is not a member.
+pub fn list_impossible_links(manifest: &Manifest, links: &[Link]) -> Vec<(Link, &'static str)> {
+    let endpoints = list_endpoints(&manifest.members);
+    let find_obstacle = |&(a, b): &Link| {
+        let [first, second] = [a, b].map(|id| {
+            endpoints[(manifest.find_member_index(id)).expect("links name members only")]
+        });
+        (!first.can_link_to(second)).then(|| ((a, b), first.describe_obstacle(second)))
+    };
+    links.iter().filter_map(find_obstacle).collect()
+}

@@ -1,0 +1,68 @@
+# Relinks, repairs and growth of a running mesh
+
+## Problem
+
+An operator's trial of 0.3.0 found that links could not be edited, that a changed address needed a new key, and that 20 of the first 30 of 200 new sites were
+stranded behind others that were not installed yet. Every change of a node's links also ended its open epochs, which a fleet takes for a loss of sites.
+
+## A link change that costs no epoch
+
+| Option | Result |
+|---|---|
+| Renumber the links and leave the open epochs, as before | A revision that touches most sites would be a mass fault |
+| Permute the indexes inside gathers, mixers and audit records | Not built. Each structure needs its own permutation, and the gather's would have to enter its model check |
+| **Stable indexes.** An added link is appended, and was down when the open epochs began. A removed one is reset, and stays as a dead link until another takes its index | The gather sees only states that its model check already covers |
+
+A removed link stays open until both ends have released it. The first draft released it 1 s after the node's new links were up. But an epoch on mobile links lasts 3 s, and a
+third party's new link may be the one that replaces it. A node now waits for a result whose epoch began after its new links were up, and two usual ages after the revision.
+
+Replacing all links of 60 simulated sites in one revision, while they balance, left a worst error of 0.04% of the command, and 0.11% on mobile links. No status counted
+an unreachable site. The two changes were measured only together.
+
+**What failed.** The audit's evidence lists a node's links by index, and the gateway requires ascending ids. With appended links, 3 of the first 60 seeds of
+`--random-faults --relinks` named honest sites as liars and cut them off. The evidence is now sorted, and seeds 0 to 199 pass.
+
+## Stranded sites
+
+A site behind NAT whose links are all dead hears no revision, and no new neighbor can reach it. The gateway also cannot tell it from a site that is switched off.
+
+| Option | Problem |
+|---|---|
+| Give every unreachable site more links at each repair | It never converges, and reaches no site without an address. Not built |
+| Keep spare links in the manifest | They fail for the same reasons as the others. Not built |
+| **The site polls the gateways with a sealed message** | Every manifest lists the gateways, about 100 bytes each. The period must grow with the fleet, because half of it may be cut off |
+
+With 20 real sites, nftables dropped 8 links and all 4 of a site without an address. It was listed as stranded 5 s after it became unreachable, and in service 3 s after the repair.
+
+## New sites
+
+20 live sites have about 40 free links, so no mesh of degree 8 gives each of 200 new sites a live neighbor.
+
+| Option | Problem |
+|---|---|
+| Replace links between live sites with links to new ones | It can split the live mesh while the new sites are absent, and gives only 80 links. Not built |
+| Let the others become stranded, and repair | One repair after each wave. It remains for batches of over about 25 times the live sites |
+| **Let live sites take up to 32 links, if that anchors every new site** | `fleet check` fails until a repair has spread the links |
+
+| Run | All started sites in service | Worst error |
+|---|---|---|
+| 20 real sites add 200, of which 30 start | 6 s after `fleet add` | 0.46% |
+| 2,000 simulated sites add 2,000, which start over 40 s | 44 s after the revision | 0.013% |
+
+## Pending
+
+A gateway's own list of the sites that it has reached would hide a failed site after the loss of its disk. The settlement log is replicated, and a site moves no power before it has
+the site's first receipt, so *pending* means that neither has the site. Between two lists, each site that connects is taken to be a pending one, which can raise an alarm
+too long but never hides a fault. The API's `unreachable_site_count` still includes pending sites, because programs wait for it to reach zero.
+
+## Host names
+
+The manifest keeps the address that the name had at signing. That fixes the IP version for the topology, and serves while a name server is down. In a private mount namespace, a
+neighbor behind NAT followed a changed `/etc/hosts` within 3 s.
+
+## Open
+
+- A clearing does not survive the closing of a link. Its transfer goes to the pool, which can exceed the 5 kWh of an undisturbed interval.
+- The simulator's checkers assume the first links, so its campaign draws only relinks that change no component.
+- A repair does not remember the pairs that earlier repairs have found dead.
+- An inlet is chosen without regard to its IP version, and then relays through the mesh.
