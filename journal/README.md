@@ -34,6 +34,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 
 - [One mixing engine, and the mean by ratio consensus](ratio-consensus.md)
 - [Ratio consensus under churn](ratio-under-churn.md)
+- [Keeping `diffuse` on its ratios](diffuse-through-crashes.md)
 - [Gather or diffuse](gather-or-diffuse.md)
 - [Noise scale and decay](mask-scale.md)
 - [The charge offset](charge-offset.md)

@@ -91,7 +91,7 @@ All are simulated, one run each.
 | A constant 2,000 MW | 96.7% | 14.7 | 4.87 |
 
 `cargo run --release -p nexbridge-simulator --example mean_error SCENARIO SEED` measures that. The seeds are 11, 4421 and 4422. In the second run, 28 of 573,003 ratios in use were off by over
-0.05 points, up to 8.6. I take that for one site whose neighbors had all died; it is not traced. The mean's frames are 614 B/s and no datagram, where they were 180 B/s by calculation.
+0.05 points, up to 8.6. That was [an island of one site](diffuse-through-crashes.md#the-outlying-ratios). The mean's frames are 614 B/s and no datagram, where they were 180 B/s by calculation.
 
 | | `gather` | `diffuse` |
 |---|---|---|
@@ -109,6 +109,8 @@ All are simulated, one run each.
 **`gather` stays the default.** `diffuse` costs no response time, but its exchanges need datagrams of their own, and the cap is 5 kB/s.
 
 ## Open
+
+[A later change](diffuse-through-crashes.md) has dealt with mobile links, crashes and returns.
 
 - Curves on the epochs' datagrams alone would cost about 2 kB/s and no wake-up, but sites would have to fix them 18 s ahead.
 - One ramp-limited inverter keeps a small fleet on the gathered curve, because its offers follow its power. On mobile links an instance outlasts its block.

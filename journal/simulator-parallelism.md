@@ -98,3 +98,19 @@ one thread, beside the writer of the traces.
   2,560 sites, on which settlement, which cannot use the gateways, has 640 hops.
 - A site that is still dead at the end makes the simulator wait the full 30 s for its neighbors'
   records, which added about 45% to the datagrams of a short run at 40,000 sites.
+
+## A second profile
+
+At `f77484fb`, on a heavily shared machine, neither the simulator nor the privacy audit has a large gain left that is safe.
+
+| Share of the samples | 4,000 sites for 20 s, start-up included | One fleet of the audit |
+|---|---|---|
+| `memmove`, from many callers, none above 0.8% in the audit | 6.3% | 7.7% |
+| Curve arithmetic, of the listed functions | About 15% | About 6% |
+| The allocator | About 3% | About 7% |
+| Any other function | At most 2.1% | At most 2.7% |
+
+Identical signatures are already verified once per thread. The audit's capture and observers are about a tenth of its time.
+
+The build matters more. With `lto = "off"`, which also stops inlining within a crate, one shard of the audit took 15.7 CPU seconds, against 11.2 with the release profile's
+thin LTO. That is one simultaneous pair, with identical output. Measure with the release profile unchanged.

@@ -57,3 +57,27 @@ balance. Those fleets are small, so they hide little.
 
 Among 1,000 balanced sites, where the whole distance is hidden, a site 20 points below the mean took 1,390 s and one 28 points
 above it 1,810 s, both with and without the defense. A central dispatcher needs 1,385 and 1,804 s.
+
+## Small fleets, and many unbalanced sites
+
+There the budget hides next to nothing, so a restart gives a site's offset level to any member. `e9dfaeee` can lift the budget, so that every site claims at most 5
+points. That is the second option above, now built and run once per cell.
+
+| Simulated | With the budget | Without it |
+|---|---|---|
+| Error of the step of the totals (points), at 43 and 41 restarts in fleets of 8 to 16 sites at 20 to 80% | 0.54 | 13.5 |
+| Balance time (s) of 12 sites at 20 to 80%, three seeds | 1,171; 1,838; 2,900 | 1,174; 1,878; 2,888 |
+| Its deadline (s) | 1,231; 1,923; 3,068 | The same |
+| The same for 60 sites at 40 to 60% | 903 | 903 |
+| Time on the mean from ratio consensus, in those four runs (%) | 100, 100, 100, 100 | 91, 87, 78, 98 |
+
+The 13.5 points are those of an estimator that takes the claim for the level. The side alone leaves about 8.7 by calculation, and no estimator has read the knots of so small a fleet.
+Balancing costs less than I had expected, at most 2.2%. It was still not kept:
+
+- The published mean becomes a trimmed one, which balancing flows move. Ratios then go stale, and the bound of 0.05 points on the mean cannot hold in a fleet that is spread out.
+- The sustainable power is computed from the claimed level. It would be wrong by the hidden energy, and the operator bids by it. Computed from the true level, it leaks that level again.
+
+Noise cannot replace the clamp. A crash is unplanned, so the totals before it and after it differ by exactly one site, unless the other sites' noise changes in that same epoch. Noise that is
+redrawn in every epoch averages out, since the metered power predicts the stored energy. By calculation, against 100 epochs on each side it needs 0.6 points on the mean of 100 sites. That was not built.
+
+**The leak remains**, as the manual states. A fix needs a sustainable power that only the gateways can read.
