@@ -242,6 +242,8 @@ impl Node {
         if self.rounds.poll_probe(now) {
             for neighbor in &mut self.neighbors {
                 neighbor.link.liveness.request_reply();
+                // Each reply clears the retransmission timer, which on a slow link does not expire between two probes.
+                neighbor.repeat_awaited_frames(now, &self.command.flood);
             }
             self.mark_all_links_pending();
         }
@@ -356,12 +358,8 @@ impl Node {
     }
 
     fn repeat_awaited_frames(&mut self, now: Instant, link_index: usize) {
-        self.neighbors[link_index].repeat_overdue_segments(now);
+        self.neighbors[link_index].repeat_awaited_frames(now, &self.command.flood);
         self.rounds.epochs.repeat_awaited_messages(now, link_index);
-        let peer_state = &mut self.neighbors[link_index].flood;
-        if self.command.flood.is_awaiting_reply(peer_state) {
-            peer_state.repeat_frame();
-        }
     }
 
     fn run_rounds(&mut self, now: Instant, step: impl FnOnce(&mut Rounds, &mut Context)) {

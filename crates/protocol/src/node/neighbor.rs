@@ -1,7 +1,7 @@
 //! A link to one neighbor, with the service messages that wait for it.
 
 use super::pruning::AnnouncementPruning;
-use crate::flood::PeerFloodState;
+use crate::flood::{Flood, PeerFloodState};
 use crate::link::{Link, Stream};
 use crate::wire::frame::{Frame, MESSAGE_OVERHEAD};
 use crate::wire::stream::{
@@ -81,6 +81,14 @@ impl Neighbor {
     pub fn repeat_overdue_segments(&mut self, now: Instant) {
         for stream in &mut self.streams {
             stream.repeat_overdue_segments(now, self.link.liveness.get_reply_timeout());
+        }
+    }
+
+    /// Queues the overdue segments again, and the setpoint unless the peer has acknowledged it.
+    pub fn repeat_awaited_frames(&mut self, now: Instant, flood: &Flood) {
+        self.repeat_overdue_segments(now);
+        if flood.is_awaiting_reply(&self.flood) {
+            self.flood.repeat_frame();
         }
     }
 
