@@ -82,7 +82,8 @@ over 20 s, six ran on one host, the slowest among them. Why that host was late i
   never got a leader and nothing was saved, in two runs. Before the inlets, 5 cores saved all in 28 s. So the requests per receipt at that size are not measured, and it is open
   how much the inlets' reconnections prolong such an overload. Run it on 16 quiet cores before a real fleet of that size, or give its inlets one thread per core.
 - Of the seeds 93000001 to 93000400 with `--inlets`, 93000126 failed. Its five sites are all entry sites. With 5 gateways and round trips of 200 ms, single saves took 9 to 13 s
-  without a fault, with and without the setting, and 8 to 9 s when the inlets were added. One site then missed a clearing. The cause was not traced.
+  without a fault, with and without the setting, and 8 to 9 s when the inlets were added. One site then missed a clearing. Two later seeds of that kind had this cause:
+  the replies to a gateway's probes cleared the retransmission timer of each link above 120 ms, so a lost segment blocked its stream for up to 6 s. A probe now repeats it.
 - The rig's virtual sites reach their inlet in one hop, and its inlets run no dispatch. Only real fleets show what the inner hops cost.
 - A dishonest member could file for an interval whose header it has not seen, and read that header from its history through an inlet. That matters only if no
   entry site gets the header before every gateway loses its disk.
