@@ -165,3 +165,50 @@ They raised the CPU time from 0.210 and 0.213% to 0.230 and 0.227%, and the data
   kernel timestamps, the same deferral in the simulator, and adds some milliseconds to every epoch, so it must be judged under faults.
 - A renewal with an unchanged power could write only the timer, in one exchange instead of two. Commissioning would have to prove that this restarts the timer, and
   sites would have to leave their power unchanged more often than they do.
+
+## What a site needs at least
+
+**No large cost was removed, and the aim of 0.25% under churn is missed.** The machine had half of its time stolen, so I counted events instead of timing them.
+
+Datagrams that a site sends per second, by `traffic_by_frame`. The calm run has 4,000 simulated sites and a reversal every 3 s. The other has 1,000, one every 2 s, and a crash every 5 s.
+Both omit the replies to the gateways' probes, which do not grow with the fleet.
+
+| Cause | Calm | Churn | The least for this protocol |
+|---|---|---|---|
+| Offers | 12.0 | 12.0 | 12: one per link and epoch carries the mask and tests the link |
+| Sums and their acknowledgements | 4.3 | 4.4 | 4 |
+| Repeated epoch frames, other requests, and the replies | 2.5 | 3.1 | 0.7: one request and reply per loss. Three overlap, so that a second loss costs 22 ms |
+| Setpoints and their acknowledgements | 2.3 | 3.5 | 2 and 3: one per link, which also tests it |
+| Censuses | 1.1 | 2.8 | 0.1 and 0.2, if all but the replies shared the offers' datagrams |
+| **Total** | **22.2** | **25.8** | **19 and 20** |
+
+A write takes two Modbus round trips and three wake-ups. There are two a second for the revert timer, and a setpoint has two on a punctual host and up to four on a busy one.
+By `perf` on 450 real sites without link-time optimization, sleeping and waking is 22% of a site's main thread, UDP 15%, TCP 10% and signatures 8%. The runner and the batteries' models are below 2%.
+
+So the count is within a fifth to a third of the protocol's least, and that least is set by the period.
+
+| Option | Result | Verdict |
+|---|---|---|
+| **A period of 1,000 ms** | 27% fewer bytes. With 1,000 simulated sites and a mass fault every 13 s, seeds 71 to 73: a p99 of 2.27 to 2.41 s instead of 2.36 to 2.91 s, and 95.2% of the time within tolerance instead of 96.0% | Recommended for shared hosts. The default stays, because single crashes were not in these runs |
+| Two pulses instead of three | 6,000 sites on 32 quiet cores, three runs each, alternately: p50 0.28 to 0.29 s against 0.28 to 0.30 s, largest overshoot 5.4 to 5.6% against 5.8 to 6.5%, CPU 0.19 to 0.20% for both | Within the noise. `MAX_PULSE_COUNT` stays 3 |
+| One decompression of the signer's key instead of two | It was 1.3% of the main thread's samples | Adopted |
+| The replicas' write at 0.5 to 2.5 s after the header, by site | It was half of the ledger's 1.2 ms per site at an interval's end, all at one instant. Not timed | Adopted. It widens the time in which a lost disk and a crash of all neighbors lose a reading, from 0.5 s to about 0.8 s with six neighbors |
+| A setpoint only toward later neighbors, and no prompt acknowledgement | Up to half of the flood's datagrams, by calculation | Not built. A setpoint would no longer test the links, so a loss just before it would be summed up to 0.4 s later |
+| A census that follows the epoch's wave | 3 to 7% of the datagrams, by calculation | Not built |
+| No read of the scale factor below a tenth of the rating | Half of the Modbus round trips | Not built. A change by two decades would exceed the rating for one write |
+
+All six runs of 6,000 sites broke `calm_tolerance`, mostly by an overshoot of 1.5 to 2% at 0.30 s, and were up after 14 to 19 s. A profile of a start-up was as flat as before:
+the key exchanges are the largest part besides the steady cost, at about 6%.
+
+### At 100,000 sites
+
+The median error of the calm setpoints, as a share of the step. The tolerance is 0.5%.
+
+| Hosts, by their stolen time | Count | Late at 0.3 s | 0.4 s | 0.5 s | 0.6 s | Overshoot at 0.5 s |
+|---|---|---|---|---|---|---|
+| Below 10% | 91 | 0.61% | 0.10% | 0.03% | 0.02% | 0.01% |
+| 10 to 30% | 81 | 3.01% | 0.59% | 0.24% | 0.10% | 0.02% |
+| Above 30% | 20 | 3.57% | 1.37% | 0.65% | 0.28% | 0.01% |
+
+I had expected late pulses, and repetitions that flood the slow hosts. Both were wrong: the *first* writes are late, and the slow hosts received fewer datagrams than the
+others. The exception was the saturated host, with 6,500 per site against 3,500 to 4,000 on those with as much stolen time.

@@ -78,9 +78,10 @@ over 20 s, six ran on one host, the slowest among them. Why that host was late i
 
 ## Open
 
-- **The rig no longer runs 100,000 sites on 3 cores.** Its 3,100 inlet threads saturated the emulator, which was up to 1 s late and dropped 7% of the datagrams, so the log
-  never got a leader and nothing was saved, in two runs. Before the inlets, 5 cores saved all in 28 s. So the requests per receipt at that size are not measured, and it is open
-  how much the inlets' reconnections prolong such an overload. Run it on 16 quiet cores before a real fleet of that size, or give its inlets one thread per core.
+- **The rig does not run 100,000 sites on 5 busy cores**, also since its inlets share a few threads: at most 15% of the openings were saved, in two runs. The emulator was up to 1 s late,
+  so hundreds of inlets' links failed each second, and the log committed nothing for 16 s. I take the cause to be the gateways' links, whose window yields to any queue.
+  [100,000 real sites](where-the-time-goes.md#100000-sites) did not show that. It is open whether a real network with such delays recovers.
+  Its profile did find a scan of all inlets per forwarded query, about a quarter of the pool's thread in that overload. The gain of its removal was not timed.
 - Of the seeds 93000001 to 93000400 with `--inlets`, 93000126 failed. Its five sites are all entry sites. With 5 gateways and round trips of 200 ms, single saves took 9 to 13 s
   without a fault, with and without the setting, and 8 to 9 s when the inlets were added. One site then missed a clearing. Two later seeds of that kind had this cause:
   the replies to a gateway's probes cleared the retransmission timer of each link above 120 ms, so a lost segment blocked its stream for up to 6 s. A probe now repeats it.

@@ -96,6 +96,6 @@ messages. The bundles are outside the model: `tests/gateway/segments.rs` loses t
 - A bundle or a newest segment that is damaged at every gateway stops the checkpoints, and the state then grows by 250 bytes per receipt.
 - A checkpoint plans its segment and encodes the state in one step. That grows with the sites, and would exceed the election timeout near 1,000,000.
 - The snapshot has every header, about 14 MB a year.
-- 100,000 sites within 20 s, and the loss of the leader at that size, are not shown. The rig needs about 12 cores for the first. For the second, its sites need a second inlet.
+- The rig shows the loss of the leader only at 10,000 sites.
 - The backfill has 2 MiB in flight, because the log's messages queue behind it. That gave 7 MB/s at 2% loss, or 1.5 hours for a month of 4,000 sites.
 - A restart replays the entries since the snapshot, and reads all bundles.
