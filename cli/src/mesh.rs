@@ -30,7 +30,7 @@ struct StatusArguments {
     connection: ConnectionArguments,
 }
 
-/// Exits with 1 if the gateway has no figures, a link is dead, or a site is weak or stranded.
+/// Exits with 1 if the gateway has no fresh figures or no majority, a link is dead, or a site is weak or stranded.
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let Command::Status(arguments) = arguments.command;
     let (client, index, status) = arguments.connection.select_gateway()?;
@@ -50,6 +50,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             status.site_count,
             summary.age_s
         );
+        if !status.holds_command {
+            println!(
+                "It lacks fresh figures or the gateway majority, so these may be outdated or partial"
+            );
+        }
         println!("{}", format_mesh(&mesh, summary).join("\n"));
     } else {
         println!(
@@ -60,7 +65,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let is_healthy = (mesh.summary)
         .is_some_and(|summary| summary.dead_link_count + summary.stranded_site_count == 0);
     Ok(ExitCode::from(u8::from(
-        !is_healthy || mesh.weak_site_count > 0,
+        !is_healthy || !status.holds_command || mesh.weak_site_count > 0,
     )))
 }
 

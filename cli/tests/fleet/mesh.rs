@@ -11,6 +11,19 @@ fn fetch_mesh(fleet: &TestFleet) -> MeshStatus {
 }
 
 #[test]
+fn gateway_without_the_majority_does_not_call_the_mesh_healthy() {
+    let fleet = TestFleet::create(5, "");
+    fleet.run("fleet up");
+    fleet.stop_process("g1");
+    fleet.stop_process("g2");
+    wait_until("`mesh status` fails with the cause", || {
+        let output = fleet.build_command("mesh status").output().unwrap();
+        output.status.code() == Some(1)
+            && String::from_utf8_lossy(&output.stdout).contains("gateway majority")
+    });
+}
+
+#[test]
 fn link_between_two_sites_that_have_left_their_addresses_is_reported_as_dead() {
     // Each of five sites links to all others.
     let fleet = TestFleet::create(5, "--gateways 1");
