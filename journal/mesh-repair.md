@@ -47,6 +47,7 @@ With 20 real sites, nftables dropped 8 links and all 4 of a site without an addr
 | Run | All started sites in service | Worst error |
 |---|---|---|
 | 20 real sites add 200, of which 30 start | 6 s after `fleet add` | 0.46% |
+| 200 real sites add 200, which start over 30 or 60 s, on three cores that lost a third of their time to other machines | 35 s; 63 s | 1.9%, outside the tolerance for 1.2 s; 1.1% for 0.13 s |
 | 2,000 simulated sites add 2,000, which start over 40 s | 44 s after the revision | 0.013% |
 
 ## Pending
@@ -60,8 +61,26 @@ too long but never hides a fault. The API's `unreachable_site_count` still inclu
 The manifest keeps the address that the name had at signing. That fixes the IP version for the topology, and serves while a name server is down. In a private mount namespace, a
 neighbor behind NAT followed a changed `/etc/hosts` within 3 s.
 
+## IP versions
+
+A request states the IP versions that a node can send with. An IPv6 site that stated none was first taken to have only IPv6, so `fleet init` gave it no link at all in an IPv4
+fleet, although its host had both. `fleet init` now assumes both where nothing else connects the site, and warns.
+
+## At 100,000 sites
+
+One run each of the development build on a loaded machine, in CPU time. A third of the sites have no address, and their links to each other are missing.
+
+| Dead links and absent sites | Analysis of a census | `mesh status` body, 20 rows / all | Plan of a repair | Links added / removed |
+|---|---|---|---|---|
+| 1% | 0.30 s | 6 kB / 1.9 MB | 1.3 s | 23,225 / 5,298 |
+| 14% | 0.34 s | 6 kB / 14 MB | 2.3 s | 65,489 / 60,752 |
+
+Each revision of 2,500 links takes 0.7 s more to derive.
+
 ## Open
 
+- No real run of 200 and 200 has stayed in tolerance throughout. Two more, whose batteries timed out on a starved host, were outside for 36 and 57 s.
+- A new site is listed as without a working battery for its first seconds.
 - A clearing does not survive the closing of a link. Its transfer goes to the pool, which can exceed the 5 kWh of an undisturbed interval.
 - The simulator's checkers assume the first links, so its campaign draws only relinks that change no component.
 - A repair does not remember the pairs that earlier repairs have found dead.

@@ -98,7 +98,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             .links
             .map(|path| read_links(&path, None))
             .transpose()?;
-        let members = read_enrollments(path)?;
+        let mut members = read_enrollments(path)?;
+        for id in nexbridge_fleet::topology::endpoint::assume_dual_stack(&mut members) {
+            eprintln!(
+                "warning: too few other sites have IPv6, so site {id} gets links over IPv4; they work only if it has that too"
+            );
+        }
         let manifest =
             create_enrolled_fleet(&directory, members, links, arguments.operator_key, settings)?;
         (

@@ -203,6 +203,19 @@ fn ipv6_site_links_only_to_nodes_that_share_its_version() {
 }
 
 #[test]
+fn new_fleet_takes_an_ipv6_site_without_such_peers_to_have_ipv4_unless_it_states_otherwise() {
+    for (ipv6_count, versions, expected_count) in
+        [(2, None, 2), (2, Some(IpVersions::Ipv6), 0), (5, None, 0)]
+    {
+        let mut members = generate_members(0..8);
+        members.extend((8..8 + ipv6_count).map(|id| generate_ipv6_member(id, versions)));
+        let ids = crate::topology::endpoint::assume_dual_stack(&mut members);
+        members.retain(|member| member.ip_versions == Some(IpVersions::Both));
+        assert_eq!((ids.len(), members.len()), (expected_count, expected_count));
+    }
+}
+
+#[test]
 fn relink_that_cannot_work_or_that_cuts_a_site_off_is_refused() {
     // Two complete graphs of five sites, which link 4-5 joins. Sites 0 and 9 have no address.
     let pairs = (0..10).flat_map(|a| (a + 1..a / 5 * 5 + 5).map(move |b| (a, b)));

@@ -1,5 +1,6 @@
 //! Which nodes can exchange datagrams, as far as the manifest tells.
 
+use super::MIN_DEGREE;
 use nexbridge_tables::Link;
 use nexbridge_types::manifest::IpVersions;
 use nexbridge_types::{Manifest, Member, NodeId};
@@ -74,6 +75,37 @@ pub fn list_endpoints(members: &[Member]) -> Vec<Endpoint> {
 pub fn map_endpoints(members: &[Member]) -> BTreeMap<NodeId, Endpoint> {
     let ids = members.iter().map(|member| member.id);
     ids.zip(list_endpoints(members)).collect()
+}
+
+/// Gives IPv4 to each IPv6 site that states no versions and has too few possible neighbors without it, and returns their
+/// ids. Most hosts with IPv6 can send over IPv4 too. `members` are those of a new fleet.
+pub fn assume_dual_stack(members: &mut [Member]) -> Vec<NodeId> {
+    let endpoints = list_endpoints(members);
+    let site_indexes =
+        Vec::from_iter((0..members.len()).filter(|&index| !members[index].id.is_gateway()));
+    let count_peers = |index: usize, endpoint: Endpoint| {
+        let others = site_indexes.iter().filter(|&&other| other != index);
+        (others
+            .filter(|&&other| endpoint.can_link_to(endpoints[other]))
+            .take(MIN_DEGREE))
+        .count()
+    };
+    let mut ids = Vec::new();
+    for &index in &site_indexes {
+        let (member, endpoint) = (&mut members[index], endpoints[index]);
+        let dual_stack = Endpoint {
+            versions: IpVersions::Both,
+            ..endpoint
+        };
+        if member.ip_versions.is_none()
+            && endpoint.versions == IpVersions::Ipv6
+            && count_peers(index, endpoint) < count_peers(index, dual_stack)
+        {
+            member.ip_versions = Some(IpVersions::Both);
+            ids.push(member.id);
+        }
+    }
+    ids
 }
 
 /// Returns those of `links` that cannot work, each with the reason.
