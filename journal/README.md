@@ -18,6 +18,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Switching from one result to the next](switching-offers.md)
 - [The balancing law](balancing-law.md)
 - [A cap on circulating power](circulation-cap.md)
+- [Zones and their envelopes](zones.md)
 - [Where the response time goes](response-time.md)
 - [The setpoint's flood](setpoint-flood.md)
 - [Overdrive](overdrive.md)

@@ -27,6 +27,8 @@ enum Table {
     Events,
     /// The performance score of each hour
     Scores,
+    /// The power of each reported zone, and each change of a zone's limits
+    Zones,
 }
 
 #[derive(clap::Args)]
@@ -53,6 +55,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Table::Commands => HistoryTable::Commands,
         Table::Events => HistoryTable::Events,
         Table::Scores => HistoryTable::Scores,
+        Table::Zones => HistoryTable::Zones,
     };
     let (client, best_index, best) = arguments.connection.select_gateway()?;
     let best_time_ms = best.fleet_time_ms;

@@ -2,11 +2,12 @@
 
 use crate::setpoint::{describe_source, print_line};
 use anyhow::{Context, Result, ensure};
-use nexbridge_api::quantity::{format_quantity, format_time, parse_power, parse_time};
+use nexbridge_api::quantity::{format_time, parse_power, parse_time};
 use nexbridge_api::{ActiveLimit, LimitId, LimitState, LimitTerms, Status};
 use nexbridge_client::{LimitClient, LimitSigner, Receipt, select_replaced_limits};
 use nexbridge_node::read_wall_clock;
 use nexbridge_types::limit::{Limit, LimitKind};
+use nexbridge_types::zone::{Direction, MAX_STOP_TIME, ZoneName};
 use nexbridge_types::{FleetTime, Power};
 use nexbridged::gateway::{OperatorArguments, parse_hold};
 use std::process::ExitCode;
@@ -15,28 +16,34 @@ use std::time::Duration;
 /// Exceeds the time after which the leases of lost sites have lost their effect.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy)]
 enum Scope {
-    /// All sites
     Fleet,
+    Zone(ZoneName),
 }
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("change").required(true))]
+#[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
 pub struct Arguments {
-    /// What to limit
-    #[arg(ignore_case = true)]
+    /// What to limit: `fleet`, or the name of a zone
+    #[arg(value_parser = parse_scope)]
     scope: Scope,
-    /// Cap the power that sites move into each other, such as 2MW. Without a time, it replaces the standing cap
+    /// Cap the power that the fleet's sites move into each other, such as 2MW. Without a time, it replaces the standing cap
     #[arg(long, group = "change", value_name = "POWER", allow_hyphen_values = true, value_parser = parse_magnitude)]
     circulating: Option<Power>,
-    /// End all limits, timed ones included
-    #[arg(long, group = "change", conflicts_with_all = ["from", "until", "duration"])]
+    /// Limit the zone's net discharge power below the manifest's limit. Without a time, it replaces the standing one
+    #[arg(long, group = "change", value_name = "POWER", allow_hyphen_values = true, value_parser = parse_magnitude)]
+    export: Option<Power>,
+    /// The same for its net charge power
+    #[arg(long, group = "change", value_name = "POWER", allow_hyphen_values = true, value_parser = parse_magnitude)]
+    import: Option<Power>,
+    /// End the fleet's caps, or the operator's limits of the zone, timed ones included
+    #[arg(long, group = "change", conflicts_with_all = ["circulating", "export", "import", "from", "until", "duration"])]
     clear: bool,
     /// Bind by this time, such as 2027-01-31T14:00+01:00 [default: at once]
     #[arg(long, value_name = "TIME", value_parser = parse_fleet_time)]
     from: Option<FleetTime>,
-    /// End at this time. The standing cap, if any, then applies again
+    /// End at this time. The standing limit, if any, then applies again
     #[arg(long, value_name = "TIME", value_parser = parse_fleet_time)]
     until: Option<FleetTime>,
     /// End this long after the start, such as 90min
@@ -46,7 +53,14 @@ pub struct Arguments {
     operator: OperatorArguments,
 }
 
-fn parse_magnitude(text: &str) -> Result<Power> {
+fn parse_scope(text: &str) -> Result<Scope> {
+    if text.eq_ignore_ascii_case("fleet") {
+        return Ok(Scope::Fleet);
+    }
+    Ok(Scope::Zone(text.parse()?))
+}
+
+pub fn parse_magnitude(text: &str) -> Result<Power> {
     let power = parse_power(text)?;
     ensure!(power >= Power::ZERO, "expected a magnitude of at least 0W");
     Ok(power)
@@ -60,8 +74,26 @@ fn parse_fleet_time(text: &str) -> Result<FleetTime> {
 }
 
 impl Arguments {
+    /// Returns each kind of limit that the scope has, with its new power if there is one.
+    fn list_kinds(&self) -> Result<Vec<(LimitKind, Option<Power>)>> {
+        let Scope::Zone(name) = self.scope else {
+            ensure!(
+                self.export.or(self.import).is_none(),
+                "--export and --import limit a zone; name one instead of `fleet`"
+            );
+            return Ok(vec![(LimitKind::Circulating, self.circulating)]);
+        };
+        ensure!(
+            self.circulating.is_none(),
+            "--circulating limits the whole fleet; give `fleet` instead of `{name}`"
+        );
+        let kinds = Direction::ALL.map(|direction| LimitKind::Zone(name, direction));
+        Ok(kinds.into_iter().zip([self.export, self.import]).collect())
+    }
+
     fn build_limit(
         &self,
+        kind: LimitKind,
         power: Power,
         statuses: &[Status],
         wall_time: FleetTime,
@@ -83,7 +115,7 @@ impl Arguments {
             );
         }
         Ok(Limit {
-            kind: LimitKind::Circulating,
+            kind,
             power,
             starts_at: self.from,
             ends_at,
@@ -102,48 +134,81 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         },
         source: describe_source("limit"),
     };
-    let statuses = client.fetch_statuses()?;
-    let limit = (arguments
-        .circulating
-        .map(|power| arguments.build_limit(power, &statuses, read_wall_clock(None))))
-    .transpose()?;
-    let replaced = select_replaced_limits(&statuses, limit.as_ref());
-    let is_done = match limit {
-        Some(limit) => set_limit(&client, limit, &replaced)?,
-        None if replaced.is_empty() => {
-            print_line("No gateway that has answered had a limit");
-            statuses.iter().any(|status| status.holds_command)
-        }
-        None => release_limits(&client, &replaced),
-    };
+    let (kinds, statuses) = (arguments.list_kinds()?, client.fetch_statuses()?);
+    if arguments.clear {
+        let kinds = Vec::from_iter(kinds.iter().map(|(kind, _)| *kind));
+        return Ok(ExitCode::from(u8::from(!clear_limits(
+            &client, &statuses, &kinds,
+        ))));
+    }
+    let (mut is_done, mut submissions) = (true, Vec::new());
+    // Both directions take effect before either is awaited.
+    for (kind, power) in kinds
+        .into_iter()
+        .filter_map(|(kind, power)| Some((kind, power?)))
+    {
+        let limit = arguments.build_limit(kind, power, &statuses, read_wall_clock(None))?;
+        let replaced = select_replaced_limits(&statuses, &[kind], Some(&limit));
+        let id = submit_limit(&client, limit, &replaced);
+        is_done &= id.is_some() && release_limits(&client, &replaced);
+        submissions.extend(id.map(|id| (id, limit, replaced)));
+    }
+    for (id, limit, replaced) in submissions {
+        is_done &= wait_for_delivery(&client, id, limit, &replaced)?;
+    }
     Ok(ExitCode::from(u8::from(!is_done)))
 }
 
-fn set_limit(client: &LimitClient, limit: Limit, replaced: &[ActiveLimit]) -> Result<bool> {
-    let name = format!("Limit of {}", describe_terms(&limit.into()));
-    let (id, receipt) = client.submit_limit(limit);
-    if !receipt.is_delivered() {
-        print_line(&format!("{name}: {}", describe_failure(client, &receipt)));
-        if !replaced.is_empty() {
-            print_line("The earlier limits stay");
-        }
-        return Ok(false);
+fn clear_limits(client: &LimitClient, statuses: &[Status], kinds: &[LimitKind]) -> bool {
+    let replaced = select_replaced_limits(statuses, kinds, None);
+    if replaced.is_empty() {
+        print_line("No gateway that has answered had a limit");
+        return statuses.iter().any(|status| status.holds_command);
     }
-    let is_released = release_limits(client, replaced);
-    let status = client.wait_for_limit(id, DELIVERY_TIMEOUT)?;
-    let (outcome, is_done) = describe_outcome(&status, id);
-    print_line(&format!("{name}: {outcome}"));
-    let is_replaced = |held: &ActiveLimit| replaced.iter().any(|old| old.id == held.id);
-    if let Some(lowest) = (status.limits.iter()).find(|held| held.applies() && !is_replaced(held))
-        && lowest.limit.power_w < limit.power.0
-    {
-        let terms = describe_terms(&lowest.limit);
-        print_line(&format!("A lower limit also applies: {terms}"));
-    }
-    Ok(is_done && is_released)
+    release_limits(client, &replaced)
 }
 
-fn describe_outcome(status: &Status, id: LimitId) -> (String, bool) {
+/// Returns its id once the gateways have confirmed it.
+fn submit_limit(client: &LimitClient, limit: Limit, replaced: &[ActiveLimit]) -> Option<LimitId> {
+    let (id, receipt) = client.submit_limit(limit);
+    if receipt.is_delivered() {
+        return Some(id);
+    }
+    let failure = describe_failure(client, &receipt);
+    print_line(&format!("Limit of {}: {failure}", LimitTerms::from(limit)));
+    if !replaced.is_empty() {
+        print_line("The earlier limits stay");
+    }
+    None
+}
+
+fn wait_for_delivery(
+    client: &LimitClient,
+    id: LimitId,
+    limit: Limit,
+    replaced: &[ActiveLimit],
+) -> Result<bool> {
+    let mut timeout = DELIVERY_TIMEOUT;
+    if limit.kind != LimitKind::Circulating {
+        timeout += MAX_STOP_TIME;
+    }
+    let status = client.wait_for_limit(id, timeout)?;
+    let (outcome, is_done) = describe_outcome(&status, id, timeout);
+    print_line(&format!("Limit of {}: {outcome}", LimitTerms::from(limit)));
+    let is_rival = |held: &&ActiveLimit| {
+        held.applies()
+            && Limit::from(held.limit).kind.matches(limit.kind)
+            && replaced.iter().all(|old| old.id != held.id)
+    };
+    if let Some(lowest) = status.limits.iter().find(is_rival)
+        && lowest.limit.power_w < limit.power.0
+    {
+        print_line(&format!("A lower limit also applies: {}", lowest.limit));
+    }
+    Ok(is_done)
+}
+
+fn describe_outcome(status: &Status, id: LimitId, timeout: Duration) -> (String, bool) {
     let held = status.limits.iter().find(|held| held.id == id);
     let count = status.unreachable_site_count.unwrap_or(0);
     match held.map_or(LimitState::Released, |held| held.state) {
@@ -158,7 +223,7 @@ fn describe_outcome(status: &Status, id: LimitId) -> (String, bool) {
         ),
         LimitState::Pending => (
             format!(
-                "NOT DELIVERED after {DELIVERY_TIMEOUT:?}: it is stored, but not every site has confirmed that it binds"
+                "NOT DELIVERED after {timeout:?}: it is stored, but not every site has confirmed that it binds"
             ),
             false,
         ),
@@ -177,10 +242,7 @@ fn release_limits(client: &LimitClient, limits: &[ActiveLimit]) -> bool {
         .iter()
         .filter(|held| held.state != LimitState::Expired)
     {
-        print_line(&format!(
-            "Released the limit of {}",
-            describe_terms(&held.limit)
-        ));
+        print_line(&format!("Released the limit of {}", held.limit));
     }
     true
 }
@@ -192,14 +254,6 @@ fn describe_failure(client: &LimitClient, receipt: &Receipt) -> String {
         || receipt.describe_replies(&client.gateways),
         |reason| format!("accepted, but {reason}"),
     )
-}
-
-pub fn describe_terms(terms: &LimitTerms) -> String {
-    let mut text = format!("{} circulating", format_quantity(terms.power_w, "W"));
-    for (word, time_ms) in [("from", terms.starts_at_ms), ("until", terms.ends_at_ms)] {
-        text.extend(time_ms.map(|time_ms| format!(" {word} {}", format_time(time_ms))));
-    }
-    text
 }
 
 #[cfg(test)]
@@ -227,7 +281,12 @@ mod tests {
                 ..Status::default()
             };
             status.clocks.is_anchored = is_anchored;
-            let limit = arguments.build_limit(Power(1), &[status], FleetTime(5_000));
+            let limit = arguments.build_limit(
+                LimitKind::Circulating,
+                Power(1),
+                &[status],
+                FleetTime(5_000),
+            );
             assert_eq!(limit.unwrap().ends_at, Some(FleetTime(expected_end_ms)));
         }
     }

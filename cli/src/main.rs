@@ -20,6 +20,7 @@ mod status;
 mod stop;
 mod time_column;
 mod timed_input;
+mod zones;
 
 use clap::Parser;
 use std::process::ExitCode;

@@ -37,6 +37,8 @@ enum Observer {
     Link,
     /// Any member, on unbalanced sites that join a fleet of 1,000. It uses only --sites, --cap and --seed
     Member,
+    /// Any member, from the powers of the smallest reported zones. It uses only --sites and --seed
+    Zones,
     /// A neighbor that sends hostile frames, in both modes. It uses only --seed
     Hostile,
 }
@@ -106,6 +108,12 @@ fn run_audit(arguments: AuditArguments) -> Result<ExitCode> {
         Observer::Member => {
             let report =
                 OutlierReport::measure(arguments.sites as usize, arguments.cap, arguments.seed)?;
+            write_report(&report, output_directory)?;
+            Ok(print_verdict(&report.list_failures()))
+        }
+        Observer::Zones => {
+            let report =
+                nexbridge_privacy::ZoneReport::measure(arguments.sites as usize, arguments.seed)?;
             write_report(&report, output_directory)?;
             Ok(print_verdict(&report.list_failures()))
         }

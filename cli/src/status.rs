@@ -1,6 +1,5 @@
 //! `nexbridge status`.
 
-use crate::limit::describe_terms;
 use anyhow::Result;
 use nexbridge_api::quantity::{format_quantity, format_time};
 use nexbridge_api::{
@@ -15,6 +14,9 @@ pub struct Arguments {
     /// List the sites that are unreachable or not in service, since when, and why
     #[arg(long, conflicts_with = "events")]
     unreachable: bool,
+    /// List the zones with their powers and limits
+    #[arg(long, conflicts_with_all = ["events", "unreachable"])]
+    zones: bool,
     /// List the newest stored events
     #[arg(long, value_name = "COUNT", num_args = 0..=1, default_missing_value = "50")]
     events: Option<usize>,
@@ -34,6 +36,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             serde_json::to_string_pretty(&outages)?,
             format_outages(&outages),
         )
+    } else if arguments.zones {
+        let zones = client.fetch_zones(index)?;
+        let mut lines = crate::zones::format_zones(&zones);
+        lines.extend(
+            describe_zones(&status)
+                .filter(|_| zones.zone_count > 0)
+                .map(|text| format!("Zones: {text}")),
+        );
+        (serde_json::to_string_pretty(&zones)?, lines)
     } else if let Some(limit) = arguments.events {
         let events = client.fetch_events(index, limit)?;
         let lines = events
@@ -122,6 +133,10 @@ fn format_status(status: &Status) -> Vec<String> {
         BalancingState::Balanced => Some("balanced".into()),
         BalancingState::LimitedByPower => Some(format!(
             "limited by power at {} sites",
+            status.unbalanced_site_count.unwrap_or(0)
+        )),
+        BalancingState::LimitedByZones => Some(format!(
+            "limited by power and by the zones' limits at {} sites",
             status.unbalanced_site_count.unwrap_or(0)
         )),
         BalancingState::LimitedByCap => Some(format!(
@@ -222,12 +237,27 @@ fn format_status(status: &Status) -> Vec<String> {
         Severity::Warning => ("Warning", Some(alarm.message.clone())),
     });
     let limits = status.limits.iter().map(|held| {
-        let (terms, state) = (describe_terms(&held.limit), get_variant_name(held.state));
+        let (terms, state) = (held.limit, get_variant_name(held.state));
         ("Limit", Some(format!("{terms}: {state}")))
     });
-    (alarms.chain(rows).chain(pending).chain(limits))
+    let zones = describe_zones(status).map(|text| ("Zones", Some(text)));
+    (alarms.chain(rows).chain(pending).chain(zones).chain(limits))
         .map(|(name, value)| format!("{name:<15} {}", value.as_deref().unwrap_or("unknown")))
         .collect()
+}
+
+fn describe_zones(status: &Status) -> Option<String> {
+    let zones = status.zones?;
+    let effect = match (
+        zones.is_command_limited,
+        status.balancing == BalancingState::LimitedByZones,
+    ) {
+        (true, true) => ", whose limits HOLD BACK THE COMMAND and the balancing",
+        (true, false) => ", whose limits HOLD BACK THE COMMAND",
+        (false, true) => ", whose limits hold back the balancing",
+        (false, false) => "",
+    };
+    Some(format!("{}{effect}", zones.zone_count))
 }
 
 fn format_ratio_share(share: Option<f64>) -> String {

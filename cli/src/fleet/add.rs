@@ -7,6 +7,7 @@ use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::Change;
 use nexbridge_fleet::enrollment::{read_enrollment, read_enrollments};
 use nexbridge_types::Member;
+use nexbridge_types::zone::ZoneName;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
@@ -15,12 +16,21 @@ pub struct Arguments {
     /// The files from `nexbridge site init`, or directories with them
     #[arg(required = true, value_name = "REQUEST")]
     requests: Vec<PathBuf>,
+    /// The innermost zone of the new sites
+    #[arg(long, value_name = "ZONE")]
+    zone: Option<ZoneName>,
     #[command(flatten)]
     options: ChangeOptions,
 }
 
 /// A directory may keep the requests that earlier runs have enrolled.
-pub fn run(Arguments { requests, options }: Arguments) -> Result<()> {
+pub fn run(
+    Arguments {
+        requests,
+        zone,
+        options,
+    }: Arguments,
+) -> Result<()> {
     let directory = FleetDirectory::new(&options.connection.fleet);
     let mut authority = Authority::open(&directory)?;
     let manifest = authority.get_manifest();
@@ -46,6 +56,20 @@ pub fn run(Arguments { requests, options }: Arguments) -> Result<()> {
                 members.push(request);
             }
         }
+    }
+    let zone_id = zone
+        .map(|name| super::zone::find_zone(manifest, name))
+        .transpose()?;
+    for member in members.iter_mut().filter(|member| !member.id.is_gateway()) {
+        member.zone.id = zone_id;
+    }
+    if manifest.parameters.has_zones
+        && zone.is_none()
+        && members.iter().any(|member| !member.id.is_gateway())
+    {
+        eprintln!(
+            "warning: without --zone, no zone's limit binds the new sites until `nexbridge fleet zone` assigns them"
+        );
     }
     if !enrolled_ids.is_empty() {
         println!(

@@ -4,6 +4,7 @@ use nexbridge_fleet::enrollment::read_enrollments;
 use nexbridge_fleet::init::{Installation, Ports, SimulatedFleet, create_enrolled_fleet};
 use nexbridge_fleet::price::parse_price;
 use nexbridge_fleet::{DEFAULT_GATEWAY_COUNT, FleetDirectory, FleetSettings};
+use nexbridge_tables::zones::read_zoning;
 use nexbridge_tables::{read_links, read_sites};
 use nexbridge_types::FleetTime;
 use nexbridge_types::keys::SignerKey;
@@ -16,7 +17,7 @@ use std::time::SystemTime;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The fleet directory to create. Without --sites or --enrollments, its own sites.csv and
-    /// optional links.csv are the input
+    /// optional links.csv and zones.csv are the input
     #[arg(env = "NEXBRIDGE_FLEET", default_value = "fleet")]
     directory: PathBuf,
     /// Generate all keys and simulate the batteries of this sites.csv
@@ -28,6 +29,9 @@ pub struct Arguments {
     /// Links between sites; the default is a random mesh of degree 4 to 8
     #[arg(long, value_name = "FILE")]
     links: Option<PathBuf>,
+    /// The zones that the column `zone` of the sites names
+    #[arg(long, value_name = "FILE", conflicts_with = "enrollments")]
+    zones: Option<PathBuf>,
     /// An operator's public key, instead of a generated operator.key; may be repeated
     #[arg(long, value_name = "HEX", value_parser = super::parse_public_key)]
     operator_key: Vec<SignerKey>,
@@ -113,9 +117,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             ),
         )
     } else {
-        let own_links_path = Some(directory.root.join("links.csv"))
-            .filter(|path| arguments.sites.is_none() && path.exists());
-        let sites = read_sites(&arguments.sites.unwrap_or(directory.root.join("sites.csv")))?;
+        let [own_links_path, own_zones_path] = ["links.csv", "zones.csv"].map(|name| {
+            Some(directory.root.join(name))
+                .filter(|path| arguments.sites.is_none() && path.exists())
+        });
+        let sites_path = arguments.sites.unwrap_or(directory.root.join("sites.csv"));
+        let sites = read_sites(&sites_path)?;
+        let zoning = read_zoning(arguments.zones.or(own_zones_path).as_deref(), &sites_path)?;
         let links_path = arguments.links.or(own_links_path);
         let next_step = if arguments.hosts.is_empty() {
             format!("Start it with: nexbridge fleet up {root}")
@@ -130,6 +138,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 .map(|path| read_links(&path, Some(&sites)))
                 .transpose()?,
             sites,
+            zoning,
             gateway_count: arguments.gateways,
             settings,
             operator_keys: arguments.operator_key,

@@ -14,6 +14,7 @@ mod restart;
 mod retire;
 mod retire_gateway;
 mod set_time;
+mod zone;
 
 use anyhow::Context;
 use nexbridge_fleet::FleetDirectory;
@@ -55,6 +56,9 @@ enum Command {
     Change(change::Command),
     /// Remove a gateway, or a site once it has settled its last interval, and relink its neighbors
     Retire(retire::Arguments),
+    /// Define the zones, whose net power has limits
+    #[command(subcommand)]
+    Zone(zone::Command),
 }
 
 #[derive(clap::Args)]
@@ -86,6 +90,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Relink(arguments) => relink::run(arguments)?,
         Command::Change(command) => change::run(command)?,
         Command::Retire(arguments) => retire::run(arguments)?,
+        Command::Zone(command) => zone::run(command)?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -60,6 +60,9 @@ pub struct Arguments {
     /// With --random-faults, with or without --settlement, move links in revisions of the manifest
     #[arg(long, requires = "random_faults", conflicts_with_all = ["long_intervals", "inlets", "large_fleets", "diffuse", "inverters", "commands", "limits"])]
     relinks: bool,
+    /// With --random-faults, draw nested zones, and lower, raise and clear their limits
+    #[arg(long, requires = "random_faults", conflicts_with_all = ["settlement", "large_fleets", "inverters", "commands", "limits", "diffuse", "relinks"])]
+    zones: bool,
     /// The outcome does not depend on it [default: one per core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
@@ -100,6 +103,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Campaign::Timers
     } else if arguments.commands {
         Campaign::Commands
+    } else if arguments.zones {
+        Campaign::Zones
     } else if arguments.limits {
         Campaign::Limits
     } else if arguments.inverters {

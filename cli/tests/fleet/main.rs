@@ -21,3 +21,4 @@ mod station;
 mod status;
 #[path = "../support/mod.rs"]
 mod support;
+mod zones;

@@ -12,6 +12,7 @@ mod request;
 pub mod settlement;
 mod stop;
 mod time;
+pub mod zone;
 
 pub use control::{Control, HandBackRequest};
 pub use error_response::ErrorResponse;
@@ -77,6 +78,8 @@ pub enum BalancingState {
     LimitedByPower,
     /// They approach it as fast as the cap on circulating power allows.
     LimitedByCap,
+    /// Some approach it only as fast as their shares of their zones' limits allow.
+    LimitedByZones,
 }
 
 /// The unexpired setpoint.
@@ -229,6 +232,9 @@ pub struct Status {
     /// The limits on power that no confirmed release has ended, lowest first.
     #[serde(default)]
     pub limits: Vec<ActiveLimit>,
+    /// Null unless the manifest has zones.
+    #[serde(default)]
+    pub zones: Option<zone::ZoneSummary>,
     /// Whether the IEC 104 station may command the power.
     #[serde(default)]
     pub control: Control,
@@ -477,6 +483,7 @@ pub enum HistoryTable {
     Commands,
     Events,
     Scores,
+    Zones,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,8 +1,10 @@
 //! The bodies that concern limits on power.
 
+use crate::quantity::{format_quantity, format_time};
 use crate::request::{convert_field, define_request};
 use nexbridge_commands::{LimitOrder, LimitRelease, OrderId};
 use nexbridge_types::limit::{self, Limit};
+use nexbridge_types::zone::{Direction, ZoneName};
 use nexbridge_types::{FleetTime, Power};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -14,6 +16,12 @@ pub enum LimitKind {
     /// The power that the fleet's sites move into each other.
     #[default]
     Circulating,
+    /// The net discharge power of the zone with this name.
+    #[schema(value_type = String)]
+    Export(ZoneName),
+    /// Its net charge power.
+    #[schema(value_type = String)]
+    Import(ZoneName),
 }
 
 /// What a limit bounds, and when.
@@ -32,11 +40,37 @@ pub struct LimitTerms {
     pub ends_at_ms: Option<u64>,
 }
 
+impl LimitTerms {
+    /// Whether it bounds the circulating power, and no zone.
+    pub fn is_cap(&self) -> bool {
+        self.kind == LimitKind::Circulating
+    }
+}
+
+impl std::fmt::Display for LimitTerms {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let power = format_quantity(self.power_w, "W");
+        match self.kind {
+            LimitKind::Circulating => write!(formatter, "{power} circulating")?,
+            LimitKind::Export(name) => write!(formatter, "{power} export from {name}")?,
+            LimitKind::Import(name) => write!(formatter, "{power} import into {name}")?,
+        }
+        for (word, time_ms) in [("from", self.starts_at_ms), ("until", self.ends_at_ms)] {
+            if let Some(time_ms) = time_ms {
+                write!(formatter, " {word} {}", format_time(time_ms))?;
+            }
+        }
+        Ok(())
+    }
+}
+
 impl From<Limit> for LimitTerms {
     fn from(limit: Limit) -> Self {
         Self {
             kind: match limit.kind {
                 limit::LimitKind::Circulating => LimitKind::Circulating,
+                limit::LimitKind::Zone(name, Direction::Export) => LimitKind::Export(name),
+                limit::LimitKind::Zone(name, Direction::Import) => LimitKind::Import(name),
             },
             power_w: limit.power.0,
             starts_at_ms: limit.starts_at.map(|time| time.0),
@@ -50,6 +84,8 @@ impl From<LimitTerms> for Limit {
         Self {
             kind: match terms.kind {
                 LimitKind::Circulating => limit::LimitKind::Circulating,
+                LimitKind::Export(name) => limit::LimitKind::Zone(name, Direction::Export),
+                LimitKind::Import(name) => limit::LimitKind::Zone(name, Direction::Import),
             },
             power: Power(terms.power_w),
             starts_at: terms.starts_at_ms.map(FleetTime),

@@ -269,6 +269,14 @@ impl GatewayClient {
     }
 
     /// Lists at most `limit` links and as many sites.
+    pub fn fetch_zones(
+        &self,
+        gateway_index: usize,
+    ) -> Result<nexbridge_api::zone::ZoneList, ClientError> {
+        self.runtime
+            .block_on(self.endpoints[gateway_index].fetch_json("v1/zones"))
+    }
+
     pub fn fetch_mesh(
         &self,
         gateway_index: usize,

@@ -6,7 +6,7 @@ use super::{ClientError, GatewayClient, Receipt, send_request};
 use futures_util::future::join_all;
 use nexbridge_api::{ActiveLimit, LimitId, LimitReleaseRequest, LimitRequest, LimitState, Status};
 use nexbridge_commands::{LimitOrder, LimitRelease, MAX_LIMIT_COUNT, OrderId};
-use nexbridge_types::limit::Limit;
+use nexbridge_types::limit::{Limit, LimitKind};
 use nexbridge_types::{SecretKey, Signed};
 use reqwest::{Method, header};
 use std::collections::BTreeMap;
@@ -18,14 +18,19 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// Every JSON parser reads an integer of this many bits exactly.
 const NONCE_BIT_COUNT: u32 = 53;
 
-/// Returns the limits of `statuses` that `limit` replaces, or all of them without one. A limit without times replaces
-/// the others of its kind that have none. Expired limits always go.
-pub fn select_replaced_limits(statuses: &[Status], limit: Option<&Limit>) -> Vec<ActiveLimit> {
+/// Returns the limits of `statuses` with one of `kinds` that `limit` replaces, or all of those without one. A limit
+/// without times replaces the others that have none. Expired limits of any kind always go.
+pub fn select_replaced_limits(
+    statuses: &[Status],
+    kinds: &[LimitKind],
+    limit: Option<&Limit>,
+) -> Vec<ActiveLimit> {
     let is_standing = |limit: &Limit| limit.starts_at.is_none() && limit.ends_at.is_none();
     let is_replaced = |held: &&ActiveLimit| {
         let old = Limit::from(held.limit);
         held.state == LimitState::Expired
-            || limit.is_none_or(|new| is_standing(new) && is_standing(&old) && new.kind == old.kind)
+            || kinds.iter().any(|kind| kind.matches(old.kind))
+                && limit.is_none_or(|new| is_standing(new) && is_standing(&old))
     };
     let held = statuses.iter().flat_map(|status| &status.limits);
     let by_id = BTreeMap::from_iter(

@@ -31,6 +31,7 @@ mod sustain;
 mod timing;
 mod topic;
 mod tracker;
+mod zone;
 
 pub use circulation::{CapShare, Envelope, Flows};
 pub use controller::{Controller, OfferRequest, StatusNoise};
@@ -49,6 +50,7 @@ pub use schedule::Schedule;
 pub use sustain::{compute_noise_bound, discount_sustainable_power};
 pub use timing::{INSTANT_MARGIN, LeaseTiming, MAX_TRANSIENT};
 pub use topic::Topic;
+pub use zone::ZoneLimiter;
 
 /// A power of 1 W per Wh of capacity moves the charge level by one point in this time.
 const SECONDS_PER_POINT_AT_1C: f64 = 36.0;

@@ -99,6 +99,16 @@ define_lanes! {
     pub(crate) BOUND_COUNT_LANE;
     end = CIRCULATION_LANES_END
 }
+// The `TOPIC_LANES` of `Topic::ZONES`.
+define_lanes! {
+    first = TOPIC_LANES[0];
+    /// `METERED_POWER_LANE` again, for each queried zone that contains the site.
+    pub(crate) ZONE_POWER_LANES[nexbridge_types::zone::QUERIED_ZONE_COUNT];
+    /// Counts the unbalanced sites whose envelope toward the mean is below their rating.
+    pub(crate) RESTRICTED_COUNT_LANE;
+    end = ZONE_LANES_END
+}
+const _: () = assert!(ZONE_LANES_END <= TOPIC_LANES[0] + TOPIC_LANES.len());
 /// For the privacy audit: the lanes that only a cap fills. The last one is an energy.
 pub const CIRCULATION_LANES: [usize; 7] = [
     FLOW_LANES[0],
@@ -313,6 +323,7 @@ impl FleetTotals {
             ratio_mean_site_count: self.lanes[RATIO_MEAN_COUNT_LANE].max(0) as u32,
             unbalanced_site_count: self.get_unbalanced_count(),
             circulation: self.build_circulation_report(),
+            zone_sums: self.build_zone_sums(),
             ..RoundReport::default()
         }
     }

@@ -67,6 +67,8 @@ impl<'a> Ramp<'a> {
 pub struct Schedule {
     /// In the order of their announcements.
     leases: VecDeque<Lease>,
+    /// If true, a lease without the gateway majority assigns no power.
+    pub(crate) is_quorum_required: bool,
 }
 
 impl Schedule {
@@ -108,6 +110,10 @@ impl Schedule {
         let first_needed = self.leases.iter().rposition(is_complete).unwrap_or(0);
         let excess_count = self.leases.len().saturating_sub(MAX_LEASE_COUNT);
         self.leases.drain(..first_needed.max(excess_count));
+    }
+
+    pub(crate) fn is_usable(&self, lease: &Lease) -> bool {
+        lease.holds_command || !self.is_quorum_required
     }
 
     fn remove_lease(&mut self, announced_at: Instant) {
@@ -223,6 +229,7 @@ impl Schedule {
         let period = newest.timing.period;
         let is_regular = !(self.leases.iter().rev().take(2)).any(|lease| lease.is_switch())
             && newest.holds_command == previous.holds_command
+            && self.is_usable(newest)
             && newest.totals.get_site_count() == previous.totals.get_site_count()
             && now - previous.announced_at < 5 * period;
         let [power, previous_power] = [newest, previous].map(|lease| {
@@ -288,7 +295,9 @@ impl Schedule {
         for ramp in self.iterate_started_ramps(time) {
             let weight = (compute_weight(&ramp, time) - assigned_weight).max(0.0);
             assigned_weight += weight;
-            if let Some(lease) = ramp.destination.filter(|_| weight > 0.0) {
+            if let Some(lease) =
+                (ramp.destination).filter(|lease| weight > 0.0 && self.is_usable(lease))
+            {
                 power += weight * compute_power(lease).0 as f64;
             }
         }

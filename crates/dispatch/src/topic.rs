@@ -15,14 +15,19 @@ impl Topic {
     const FIRST_SUSTAINED: u32 = 1;
     /// The demand for circulating power, by which the sites split a cap.
     pub const CIRCULATION: Self = Self(5);
+    /// The powers of the zones that the announcement names.
+    pub const ZONES: Self = Self(6);
 
     /// Returns the topic that an initiator announces for the epoch `epoch_sequence` of its term. A cap on circulating
-    /// power takes every second epoch.
-    pub fn select_for_epoch(epoch_sequence: u32, has_cap: bool) -> Self {
-        if has_cap && epoch_sequence.is_multiple_of(2) {
-            return Self::CIRCULATION;
+    /// power takes every second epoch, and zones every second of the others.
+    pub fn select_for_epoch(epoch_sequence: u32, has_cap: bool, has_zones: bool) -> Self {
+        let mut index = epoch_sequence as usize;
+        for (is_used, topic) in [(has_cap, Self::CIRCULATION), (has_zones, Self::ZONES)] {
+            if is_used && index.is_multiple_of(2) {
+                return topic;
+            }
+            index >>= u32::from(is_used);
         }
-        let index = (epoch_sequence >> u32::from(has_cap)) as usize;
         SustainedPeriod::ALL[index % SustainedPeriod::ALL.len()].into()
     }
 

@@ -42,7 +42,7 @@ proptest! {
         controller.handle_stop_order();
         controller.handle_setpoint(now);
         for ((lanes, exponent), reading, target, repeat_count) in rounds {
-            let totals = FleetTotals { topic: Topic::select_for_epoch(0, false), lanes, unit: LaneUnit { exponent } };
+            let totals = FleetTotals { topic: Topic::select_for_epoch(0, false, false), lanes, unit: LaneUnit { exponent } };
             for _ in 0..repeat_count {
                 now += 2 * period;
                 controller.handle_reading(now, Some(reading));

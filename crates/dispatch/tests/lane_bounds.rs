@@ -40,7 +40,7 @@ fn sum_first_offers(site_count: i32, capacity_wh: i64, level_percent: f64) -> Fl
         now,
         &mut offer,
         unit,
-        Topic::select_for_epoch(0, false),
+        Topic::select_for_epoch(0, false, false),
         &parameters,
     );
     let lanes = std::array::from_fn(|lane| {
@@ -49,7 +49,7 @@ fn sum_first_offers(site_count: i32, capacity_wh: i64, level_percent: f64) -> Fl
         })
     });
     FleetTotals {
-        topic: Topic::select_for_epoch(0, false),
+        topic: Topic::select_for_epoch(0, false, false),
         lanes,
         unit,
     }

@@ -13,7 +13,8 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use nexbridge_battery::UNITS_PER_PORT;
-use nexbridge_tables::{Link, Site, write_sites};
+use nexbridge_tables::input::write_zoned_sites;
+use nexbridge_tables::{Link, Site};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{Manifest, Member, NodeId, Signed};
 use rayon::prelude::*;
@@ -41,6 +42,7 @@ pub struct SimulatedFleet {
     pub sites: Vec<Site>,
     /// `None` generates a random mesh.
     pub links: Option<Vec<Link>>,
+    pub zoning: nexbridge_types::zone::Zoning,
     pub gateway_count: u8,
     pub settings: FleetSettings,
     /// If empty, `operator.key` is generated.
@@ -162,7 +164,7 @@ impl SimulatedFleet {
             links,
             gateway_count: self.gateway_count,
             settings: self.settings,
-            zoning: Default::default(),
+            zoning: self.zoning,
             key_seed: None,
         };
         let mut fleet = specification.generate_fleet(|id| Some(placements[&id].1))?;
@@ -193,7 +195,7 @@ impl SimulatedFleet {
                     }
                 }
                 bundle.install_nodes(nodes, &fleet.authority)?;
-                write_sites(&bundle.get_sites_path(), &host.sites)?;
+                write_zoned_sites(&bundle.get_sites_path(), &host.sites, &specification.zoning)?;
                 host.plan.save(&bundle)
             })
         })?;

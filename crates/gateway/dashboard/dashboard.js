@@ -3,6 +3,7 @@ import { formatQuantity, formatTime } from "./format.js";
 import { MAX_DRAWN_SITE_COUNT, showMesh } from "./mesh.js";
 import { getElement, pollResource } from "./poll.js";
 import { showStatus } from "./status.js";
+import { formatZone } from "./zones.js";
 
 /** @typedef {{site_id: number, capacity_wh: number, is_reachable: boolean, cause: string, since_ms: number}} Outage */
 /** @typedef {{is_current: boolean, outage_count: number, outages: Outage[]}} OutageList */
@@ -10,6 +11,7 @@ import { showStatus } from "./status.js";
 /** @typedef {{time_ms: number, score: number | null, deviation_wh: number, recorded_s: number, unmeasured_s: number}} HourlyScore */
 
 const MAX_ROW_COUNT = 200;
+const MAX_ZONE_COUNT = 1_000;
 const SCORE_COUNT = 48;
 
 /**
@@ -45,6 +47,13 @@ function showOutages({ outages, outage_count: count, is_current: isCurrent }) {
   );
   const summary = count > outages.length ? `First ${outages.length} of ${count}` : `${count || "None"}`;
   getElement("#outage-note").textContent = isCurrent ? summary : "Not current";
+}
+
+/** @param {import("./zones.js").ZoneList} list */
+function showZones({ zones, zone_count: count }) {
+  getElement("#zone-list").hidden = count === 0;
+  showRows("#zones", zones.map(formatZone));
+  getElement("#zone-note").textContent = count > zones.length ? `First ${zones.length} of ${count}` : `${count}`;
 }
 
 /** @param {LogEvent[]} events */
@@ -104,6 +113,12 @@ pollResource({
   getPeriodMs: () => 2_000,
   handleBody: showOutages,
   handleStale: () => (getElement("#outage-note").textContent = ""),
+});
+pollResource({
+  selector: "#zone-list",
+  getPath: () => `v1/zones?limit=${MAX_ZONE_COUNT}`,
+  getPeriodMs: () => 2_000,
+  handleBody: showZones,
 });
 pollResource({
   selector: "#mesh",

@@ -23,7 +23,8 @@ import { getElement } from "./poll.js";
  * @property {number | null} uncontrolled_w
  * @property {number | null} circulating_w
  * @property {number | null} circulating_limit_w
- * @property {{state: string, limit: {power_w: number}}[]} limits
+ * @property {{state: string, limit: {kind: unknown, power_w: number}}[]} limits
+ * @property {{is_command_limited: boolean} | null} zones
  * @property {number | null} available_discharge_w
  * @property {number | null} available_charge_w
  * @property {Record<string, number | null>} sustainable
@@ -34,7 +35,7 @@ import { getElement } from "./poll.js";
  * @property {number} pending_capacity_wh
  * @property {number} gateway_count
  * @property {string[]} reachable_gateways
- * @property {"unknown" | "idle" | "balanced" | "limited_by_power" | "limited_by_cap"} balancing
+ * @property {"unknown" | "idle" | "balanced" | "limited_by_power" | "limited_by_cap" | "limited_by_zones"} balancing
  * @property {number | null} unbalanced_site_count
  * @property {number | null} ratio_mean_site_count
  * @property {{is_curve_from_ratio: boolean | null, curve_share: number | null, mean_share: number | null}} ratio_consensus
@@ -42,6 +43,12 @@ import { getElement } from "./poll.js";
  * @property {{version: string, site_count: number}[]} versions
  */
 /** @typedef {"" | "good" | "warning" | "critical"} Severity */
+
+const BALANCING_LIMITATIONS = {
+  limited_by_power: "Power-limited",
+  limited_by_cap: "Cap-limited",
+  limited_by_zones: "Zone-limited",
+};
 
 const formatPower = (/** @type {number | null} */ powerW) => formatQuantity(powerW, "W");
 
@@ -114,7 +121,8 @@ function showCommand({ stop, setpoint, control, commanded_w: commandedW }) {
 /** @param {Status} status */
 function formatCap({ circulating_limit_w: capW, limits }) {
   if (capW === null) return "";
-  const isDelivered = limits.some(({ state, limit }) => limit.power_w === capW && state === "delivered");
+  const caps = limits.filter(({ limit }) => limit.kind === "circulating");
+  const isDelivered = caps.some(({ state, limit }) => limit.power_w === capW && state === "delivered");
   return `\nCap of ${formatPower(capW)}${isDelivered ? "" : ", not yet binding everywhere"}`;
 }
 
@@ -123,9 +131,11 @@ function showPower(status) {
   const circulation = `${formatPower(status.circulating_w)} circulates between sites`;
   showTile("delivered", formatPower(status.delivered_w), circulation + formatCap(status));
   const shortfall = formatPower(status.shortfall_w);
-  if (status.is_shortfall_persistent) showTile("shortfall", shortfall, "Beyond tolerance for over 10 s", "critical");
+  const cause = status.zones?.is_command_limited ? "\nThe zones' limits hold back the command" : "";
+  if (status.is_shortfall_persistent)
+    showTile("shortfall", shortfall, `Beyond tolerance for over 10 s${cause}`, "critical");
   else if (status.is_settling) showTile("shortfall", "–", "Measured during a step of the setpoint");
-  else showTile("shortfall", shortfall, "At the time of the measurement");
+  else showTile("shortfall", shortfall, `At the time of the measurement${cause}`);
   for (const direction of /** @type {const} */ (["discharge", "charge"])) {
     const periods = [15, 60].map(
       (minutes) => `${formatPower(status.sustainable[`${direction}_${minutes}_min_w`])} for ${minutes} min`,
@@ -160,11 +170,13 @@ function showSites(status) {
     `Uncontrolled power: ${status.uncontrolled_w === null ? "unknown" : formatPower(status.uncontrolled_w)}`,
     status.out_of_service_capacity_wh ? "warning" : "",
   );
-  const limitation = status.balancing === "limited_by_cap" ? "Cap-limited" : "Power-limited";
   if (status.balancing === "unknown") showTile("balancing", "–", "Unknown");
   else if (status.balancing === "idle") showTile("balancing", "Idle", "Starts with the next setpoint");
   else if (status.balancing === "balanced") showTile("balancing", "Balanced", "All sites are within the band");
-  else showTile("balancing", limitation, `Sites still converging: ${status.unbalanced_site_count}`, "warning");
+  else {
+    const detail = `Sites still converging: ${status.unbalanced_site_count}`;
+    showTile("balancing", BALANCING_LIMITATIONS[status.balancing], detail, "warning");
+  }
   const { due_interval: interval, saved_site_count: savedCount } = status.settlement;
   if (interval === null) {
     showTile("settlement", "–", "No interval is due yet");

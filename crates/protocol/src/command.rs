@@ -7,6 +7,7 @@ use nexbridge_dispatch::{
     OwnHold, Schedule, Topic,
 };
 use nexbridge_types::limit::LimitSet;
+use nexbridge_types::zone::ZoneQuery;
 use nexbridge_types::{
     BatteryReading, Energy, FleetParameters, GatewaySet, Instant, NodeId, Power, RoundReport,
     ServiceEvent, StopState,
@@ -71,6 +72,8 @@ pub struct Command {
     /// As the newest announcement states it.
     pub is_fleet_active: bool,
     pub limits: LimitSet,
+    /// As the node's manifest states it.
+    pub has_zones: bool,
     newest_lease: Option<HeldLease>,
     /// The epochs' leases, at a gateway too.
     schedule: Schedule,
@@ -93,6 +96,7 @@ impl Command {
             has_outdated_manifest: false,
             is_fleet_active: false,
             limits: LimitSet::default(),
+            has_zones: false,
             newest_lease: None,
             schedule: Schedule::default(),
             reported_result: None,
@@ -266,6 +270,7 @@ impl Command {
                 usual_age: report.usual_age,
                 curve_source: report.curve_source,
                 circulation_cap: report.circulation_cap,
+                zones: report.zones,
                 gateways: lease.gateways,
                 holds_command: lease.holds_command,
                 is_in_service: lease.offer.is_in_service(),
@@ -293,7 +298,7 @@ impl Command {
     pub fn build_offer(
         &mut self,
         now: Instant,
-        topic: Topic,
+        (topic, zone_query): (Topic, Option<&ZoneQuery>),
         mut request: OfferRequest,
         parameters: &FleetParameters,
     ) -> Offer {
@@ -306,6 +311,9 @@ impl Command {
         controller.write_status_lanes(now, &mut offer, request.unit, topic, parameters);
         if topic == Topic::CIRCULATION {
             controller.write_circulation_lanes(now, &mut offer, request.unit);
+        }
+        if let Some(query) = zone_query.filter(|_| topic == Topic::ZONES) {
+            controller.write_zone_lanes(now, &mut offer, query);
         }
         offer
     }

@@ -16,6 +16,7 @@ mod ranks;
 mod ratio;
 mod rounds;
 pub mod wire;
+mod zones;
 
 pub use counters::Counters;
 pub use event_log::EventLog;

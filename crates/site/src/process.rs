@@ -118,6 +118,7 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     let ledger = LedgerService::start(&secret, &manifest, ledger_options)?;
     runtime.add_service(Box::new(ledger));
     runtime.add_service(Box::new(membership));
+    runtime.add_service(Box::new(nexbridge_zones::ZoneService::for_site(&manifest)));
     runtime.add_service(Box::new(AuditService::for_site(
         (&manifest, &secret),
         runtime.get_sum_history(),

@@ -4,6 +4,7 @@ use crate::error::FileError;
 use crate::table::{Row, format_number, read_table, write_table};
 use nexbridge_types::manifest::MAX_LINK_COUNT;
 use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
+use nexbridge_types::zone::Zoning;
 use nexbridge_types::{Energy, Nameplate, NodeId, Power};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::path::Path;
@@ -148,19 +149,35 @@ pub fn read_setpoints(path: &Path) -> Result<Vec<SetpointRow>, FileError> {
     Ok(setpoints.collect())
 }
 
+fn format_site(site: &Site) -> [String; SITE_COLUMNS.len()] {
+    [
+        site.id.0.into(),
+        site.nameplate.capacity.0 as f64 / 1e3,
+        site.nameplate.max_charge.0 as f64 / 1e3,
+        site.nameplate.max_discharge.0 as f64 / 1e3,
+        site.initial_soc_percent,
+        site.round_trip_efficiency_percent,
+    ]
+    .map(format_number)
+}
+
 pub fn write_sites(path: &Path, sites: &[Site]) -> Result<(), FileError> {
+    write_table(path, SITE_COLUMNS, sites.iter().map(format_site))
+}
+
+/// Adds the column `zone` if there are zones.
+pub fn write_zoned_sites(path: &Path, sites: &[Site], zoning: &Zoning) -> Result<(), FileError> {
+    if zoning.zones.is_empty() {
+        return write_sites(path, sites);
+    }
+    let header: [_; SITE_COLUMNS.len() + 1] =
+        std::array::from_fn(|index| *SITE_COLUMNS.get(index).unwrap_or(&"zone"));
     let rows = sites.iter().map(|site| {
-        [
-            site.id.0.into(),
-            site.nameplate.capacity.0 as f64 / 1e3,
-            site.nameplate.max_charge.0 as f64 / 1e3,
-            site.nameplate.max_discharge.0 as f64 / 1e3,
-            site.initial_soc_percent,
-            site.round_trip_efficiency_percent,
-        ]
-        .map(format_number)
+        let name = (zoning.site_zones.get(&site.id)).map(|id| zoning.zones[id].name.to_string());
+        let mut cells = format_site(site).into_iter().chain(name);
+        std::array::from_fn(|_| cells.next().unwrap_or_default())
     });
-    write_table(path, SITE_COLUMNS, rows)
+    write_table(path, header, rows)
 }
 
 pub fn write_links(path: &Path, links: &[Link]) -> Result<(), FileError> {

@@ -77,7 +77,7 @@ pub fn read_site_zones(
         }
         let find_id = |name: ZoneName| {
             let id = ids_by_name.get(&name.fold_case()).copied();
-            id.ok_or_else(|| row.reject_value("zone", "is not defined in a zones.csv"))
+            id.ok_or_else(|| row.reject_value("zone", "is not defined; a zones.csv must list it"))
         };
         let zone_id = parse_zone_name(row, "zone")?.map(find_id).transpose()?;
         match site_zones.insert(row.get_site_id("site_id")?, zone_id) {

@@ -1,6 +1,7 @@
 //! The operator's limits on power, as the nodes apply them.
 
-use crate::{FleetTime, Power};
+use crate::zone::{Direction, ZoneName};
+use crate::{FleetTime, Instant, NodeId, Power, RoundReport};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -9,11 +10,31 @@ pub const RELEASE_TIME: Duration = Duration::from_secs(8);
 /// A limit applies this long before its start, so that it binds everywhere by then.
 pub const START_LEAD: Duration = Duration::from_secs(20);
 
+/// No lease of a fast mesh is longer. That of a slow one lasts at most this multiple of the usual age of a result.
+const MAX_USUAL_LEASE_LENGTH: Duration = Duration::from_secs(3);
+const LEASE_LENGTH_FACTOR: f64 = 1.5;
+/// An initiator that is cut off renews its last result for two leases, and the last one then runs out.
+const DISPLACED_LEASE_COUNT: u32 = 3;
+
 /// The quantity that a limit bounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LimitKind {
     /// The power that the fleet's sites move into each other.
     Circulating,
+    /// The net power of a zone's sites in one direction.
+    Zone(ZoneName, Direction),
+}
+
+impl LimitKind {
+    /// Whether both bound the same quantity. The letter case of a zone's name has no effect.
+    pub fn matches(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::Zone(name, direction), Self::Zone(other_name, other_direction)) => {
+                direction == other_direction && name.fold_case() == other_name.fold_case()
+            }
+            _ => self == other,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +85,36 @@ pub struct CirculationReport {
     pub demand: Power,
     /// The sites that have stored the epoch's cap, and whose power is within their share of it.
     pub bound_site_count: u32,
+}
+
+/// The initiator of a gateway's rounds with the gateway majority, and since when it has been.
+#[derive(Default)]
+pub struct TermTracker(Option<(Option<NodeId>, Instant)>);
+
+impl TermTracker {
+    /// Returns whether `report` starts a term. It does unless it `is_continuous` with the previous one.
+    pub fn handle_report(
+        &mut self,
+        now: Instant,
+        report: &RoundReport,
+        is_continuous: bool,
+    ) -> bool {
+        let is_new = !is_continuous
+            || self
+                .0
+                .is_none_or(|(initiator, _)| initiator != report.initiator);
+        if is_new {
+            self.0 = Some((report.initiator, now));
+        }
+        is_new
+    }
+
+    /// Returns when the leases have ended that were announced until `time`, or in an earlier term.
+    pub fn find_lease_end(&self, time: Instant, report: &RoundReport) -> Instant {
+        let length = MAX_USUAL_LEASE_LENGTH.max(report.usual_age.mul_f64(LEASE_LENGTH_FACTOR));
+        let term_started_at = self.0.map_or(time, |(_, time)| time);
+        (time + length).max(term_started_at + length * DISPLACED_LEASE_COUNT)
+    }
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 use crate::limit::{CirculationReport, LimitSet};
 use crate::stop::KeyHistory;
+use crate::zone::{ZoneEpoch, ZoneGrant, ZoneSchedule, ZoneSums};
 use crate::{
     BatteryReading, Energy, FleetTime, GatewaySet, Instant, NodeId, NodeManifest, Power, StopState,
 };
@@ -44,6 +45,7 @@ pub enum Channel {
     Audit,
     /// Between gateways, to refill a damaged history.
     History,
+    Zones,
     /// That of a later release. A node discards its messages.
     Unknown(u8),
 }
@@ -59,6 +61,7 @@ impl Channel {
         Self::Log,
         Self::Audit,
         Self::History,
+        Self::Zones,
     ];
 
     /// Whether a link carries it only if both ends support the fleet's protocol level. A level may change the
@@ -170,6 +173,10 @@ pub struct RoundReport {
     pub circulation_cap: Option<Power>,
     /// `None` if the epoch has summed another figure.
     pub circulation: Option<CirculationReport>,
+    /// `None` unless the fleet has zones, and a gateway has started the epoch.
+    pub zones: Option<ZoneEpoch>,
+    /// `None` if the epoch has summed another figure.
+    pub zone_sums: Option<ZoneSums>,
     /// That of the summed offer curve. Only a leased one can come from ratio consensus.
     pub curve_source: TotalsSource,
 }
@@ -251,6 +258,10 @@ pub enum ServiceOutput {
     ApplyStop(StopState),
     /// The same for the limits.
     ApplyLimits(LimitSet),
+    /// Gives a site its envelope in a plan that the service has verified.
+    ApplyZoneGrant(ZoneGrant),
+    /// Replaces what a gateway announces about the zones.
+    ScheduleZones(ZoneSchedule),
     /// While true, the site relays and is counted, but stays out of service.
     HoldPower(bool),
     /// Drops all datagrams from these neighbors, so that their links go down. It replaces the earlier list.

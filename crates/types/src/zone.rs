@@ -1,16 +1,22 @@
 //! The tree of zones, each of which bounds the net power of its sites.
 
-use crate::{NodeId, Power};
+use crate::{Instant, MeshTime, NodeId, Power};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
 
 /// All zones then fit one manifest update.
 pub const MAX_ZONE_COUNT: usize = 10_000;
 /// The most zones that contain one site.
 pub const MAX_ZONE_DEPTH: usize = 32;
+/// A site uses only as much of its envelope as its revert timer and its ramp give up this long after its last write.
+pub const MAX_STOP_TIME: Duration = Duration::from_secs(40);
+/// The zones whose powers one epoch sums.
+pub const QUERIED_ZONE_COUNT: usize = 5;
 const MAX_NAME_LENGTH: usize = 48;
 const NAME_PUNCTUATION: &str = " ._-/";
 
@@ -193,6 +199,55 @@ impl ZoneTree {
 pub struct Zoning {
     pub zones: ZoneTree,
     pub site_zones: BTreeMap<NodeId, ZoneId>,
+}
+
+/// What one plan of the gateways gives a site.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ZoneGrant {
+    /// That of the plan.
+    pub version: u64,
+    /// The magnitudes within which its power must stay, by [`Direction`]. `None` for a site without a zone.
+    pub envelope: Option<[Power; 2]>,
+    /// The zones that contain the site.
+    pub path: Vec<ZoneId>,
+}
+
+/// What a gateway is to announce about the zones.
+#[derive(Clone, Debug, Default)]
+pub struct ZoneSchedule {
+    /// The newest plan that has had time to reach the sites.
+    pub required_version: u64,
+    /// Until then no other gateway can have issued a plan that conflicts with those that this one knows.
+    pub valid_until: Instant,
+    /// The zones whose powers show no site's, sorted.
+    pub reported_ids: Arc<[ZoneId]>,
+}
+
+/// What a gateway's announcement states about the zones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ZoneQuery {
+    /// A site whose newest plan is older delivers nothing.
+    pub required_version: u64,
+    /// If true, no site delivers.
+    pub is_suspended: bool,
+    /// The zones whose powers the epoch sums.
+    pub zone_ids: [Option<ZoneId>; QUERIED_ZONE_COUNT],
+}
+
+/// The announcement of an epoch in a fleet with zones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ZoneEpoch {
+    pub time: MeshTime,
+    pub query: ZoneQuery,
+}
+
+/// What an epoch has summed about the zones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ZoneSums {
+    /// The metered powers of the query's `zone_ids`.
+    pub powers: [Power; QUERIED_ZONE_COUNT],
+    /// The unbalanced sites whose envelope toward the mean is below their rating.
+    pub restricted_site_count: u32,
 }
 
 #[cfg(test)]

@@ -2,8 +2,9 @@
 
 use crate::model::Response;
 use crate::{BatteryModel, Misbehavior};
+use nexbridge_types::zone::ZoneId;
 use nexbridge_types::{Instant, Power};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 pub const POWER_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
@@ -25,6 +26,17 @@ struct PowerSampler {
 }
 
 impl PowerSampler {
+    fn new(origin: Instant) -> Self {
+        Self {
+            next_sample_time: origin,
+            totals: VecDeque::new(),
+        }
+    }
+
+    fn drain_samples(&mut self, now: Instant) -> Vec<PowerSample> {
+        std::iter::from_fn(|| (self.next_sample_time <= now).then(|| self.take_sample())).collect()
+    }
+
     /// Adds one model's power to the samples after `start`, up to and including `end`.
     fn add_segment(&mut self, start: Instant, end: Instant, response: &Response) {
         let first_us = self.next_sample_time.0;
@@ -66,6 +78,9 @@ impl PowerSampler {
 pub struct BatteryBank {
     models: Vec<BatteryModel>,
     sampler: Option<PowerSampler>,
+    /// By the index of the model. Empty unless zones are sampled.
+    zone_ids: Vec<Option<ZoneId>>,
+    zone_samplers: BTreeMap<ZoneId, PowerSampler>,
 }
 
 impl BatteryBank {
@@ -73,6 +88,8 @@ impl BatteryBank {
         Self {
             models,
             sampler: None,
+            zone_ids: Vec::new(),
+            zone_samplers: BTreeMap::new(),
         }
     }
 
@@ -80,16 +97,25 @@ impl BatteryBank {
     ///
     /// `origin` may precede an earlier call's `now` only if the models were idle in between.
     pub fn start_sampling(&mut self, origin: Instant) {
-        self.sampler = Some(PowerSampler {
-            next_sample_time: origin,
-            totals: VecDeque::new(),
-        });
+        self.sampler = Some(PowerSampler::new(origin));
+    }
+
+    /// The same for the sum of each zone. `zone_ids` has the zone of each model.
+    pub fn start_zone_sampling(&mut self, origin: Instant, zone_ids: Vec<Option<ZoneId>>) {
+        self.zone_samplers = (zone_ids
+            .iter()
+            .flatten()
+            .map(|id| (*id, PowerSampler::new(origin))))
+        .collect();
+        self.zone_ids = zone_ids;
     }
 
     /// Advances one model to `now` and returns it for reading.
     pub fn advance_model(&mut self, index: usize, now: Instant) -> &BatteryModel {
+        let zone_id = self.zone_ids.get(index).copied().flatten();
+        let mut zone_sampler = zone_id.and_then(|id| self.zone_samplers.get_mut(&id));
         self.models[index].advance_with(now, |start, end, response| {
-            if let Some(sampler) = &mut self.sampler {
+            for sampler in self.sampler.iter_mut().chain(zone_sampler.as_deref_mut()) {
                 sampler.add_segment(start, end, response);
             }
         });
@@ -137,12 +163,14 @@ impl BatteryBank {
     /// This advances every model, so call it about once a second, not once per sample.
     pub fn drain_power_samples(&mut self, now: Instant) -> Vec<PowerSample> {
         self.advance_all(now);
-        let mut samples = Vec::new();
-        if let Some(sampler) = &mut self.sampler {
-            while sampler.next_sample_time <= now {
-                samples.push(sampler.take_sample());
-            }
-        }
-        samples
+        (self.sampler.as_mut()).map_or(Vec::new(), |sampler| sampler.drain_samples(now))
+    }
+
+    /// The same for each zone. It must follow [`Self::drain_power_samples`].
+    pub fn drain_zone_samples(
+        &mut self,
+        now: Instant,
+    ) -> impl Iterator<Item = (ZoneId, Vec<PowerSample>)> {
+        (self.zone_samplers.iter_mut()).map(move |(id, sampler)| (*id, sampler.drain_samples(now)))
     }
 }

@@ -117,6 +117,7 @@ impl HostileNeighbor {
         };
         let statement = Statement {
             circulation_cap: None,
+            zones: None,
             layout: Layout::from_level(nexbridge_types::Level::FIRST),
             topic: Topic::NONE,
             manifest_revision: 1,

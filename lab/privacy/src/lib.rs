@@ -8,6 +8,7 @@
 //! | `regression`, `estimator` | Turn statistics into estimates, fitted on other fleets |
 //! | `report`, `plot` | Compare the errors with the bounds |
 //! | `outlier` | Estimates an unbalanced site's level from the totals of a large fleet |
+//! | `zones` | Estimates a site's level from the powers of the smallest reported zones |
 //! | `testbed`, `hostile` | Let one member send any frames, and use that to isolate a neighbor |
 //! | `capture` | Stores and decodes the plaintext of a site's own links |
 
@@ -24,6 +25,7 @@ mod regression;
 mod report;
 mod shard;
 pub mod testbed;
+mod zones;
 
 pub use capture::decode_capture;
 pub use estimator::Observer;
@@ -34,3 +36,4 @@ pub use plan::AuditPlan;
 pub use plot::write_plot;
 pub use report::Report;
 pub use shard::{Shard, ShardIndex};
+pub use zones::ZoneReport;

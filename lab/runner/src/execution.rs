@@ -211,7 +211,7 @@ pub fn build_specification(
 ) -> FleetSpecification {
     let sites = scenario.sites.iter().map(|site| (site.id, site.nameplate));
     FleetSpecification {
-        zoning: Default::default(),
+        zoning: scenario.zoning.clone(),
         sites: sites.collect(),
         links: scenario.links.clone(),
         gateway_count: scenario.settings.gateway_count,

@@ -262,12 +262,14 @@ pub fn convert_status(status: &Status) -> StatusRow {
         ratio_mean_site_count: status.ratio_mean_site_count,
         is_curve_from_ratio: status.ratio_consensus.is_curve_from_ratio,
         delivered_limit_w: (status.limits.iter())
-            .find(|held| held.state == LimitState::Delivered)
+            .find(|held| held.state == LimitState::Delivered && held.limit.is_cap())
             .map(|held| held.limit.power_w),
         is_balancing_power_limited: match status.balancing {
             BalancingState::Unknown | BalancingState::Idle => None,
             BalancingState::Balanced => Some(false),
-            BalancingState::LimitedByPower | BalancingState::LimitedByCap => Some(true),
+            BalancingState::LimitedByPower
+            | BalancingState::LimitedByCap
+            | BalancingState::LimitedByZones => Some(true),
         },
     }
 }

@@ -24,7 +24,9 @@ pub use generate::{
 };
 pub use html::write_report;
 pub use inverter::{Inverter, InverterClass, RevertTimer, read_inverters, write_inverters};
-pub use limit::{LimitRow, read_limits, write_limits};
+pub use limit::{
+    LimitChange, LimitRow, read_limits, read_zone_limits, write_limits, write_zone_limits,
+};
 pub use network::{Delivery, NetworkModel};
 pub use nexbridge_tables::error::FileError;
 pub use nexbridge_tables::input::{

@@ -4,12 +4,15 @@ use crate::{
     Fault, Inverter, LimitRow, PriceRow, Settings, read_faults, read_inverters, read_limits,
     read_prices, write_faults, write_inverters, write_limits, write_prices,
 };
+use crate::{LimitChange, read_zone_limits, write_zone_limits};
 use crate::{RelinkRow, read_relinks, write_relinks};
 use nexbridge_settlement::Price;
 use nexbridge_settlement::gateway::PriceChange;
 use nexbridge_tables::error::{FileError, WithPath};
 use nexbridge_tables::input::{self, Link, SetpointRow, Site};
+use nexbridge_tables::zones::{read_zoning, write_zones};
 use nexbridge_types::NodeId;
+use nexbridge_types::zone::Zoning;
 use std::path::Path;
 
 /// The operator repeats an unchanged setpoint with this period.
@@ -33,11 +36,14 @@ pub struct Scenario {
     pub limits: Vec<LimitRow>,
     /// Sorted by time.
     pub relinks: Vec<RelinkRow>,
+    pub zoning: Zoning,
+    /// Sorted by time.
+    pub zone_limits: Vec<LimitChange>,
     pub settings: Settings,
 }
 
 impl Scenario {
-    pub const FILE_NAMES: [&str; 9] = [
+    pub const FILE_NAMES: [&str; 11] = [
         "scenario.toml",
         "sites.csv",
         "inverters.csv",
@@ -47,6 +53,8 @@ impl Scenario {
         "prices.csv",
         "limits.csv",
         "relinks.csv",
+        "zones.csv",
+        "zone_limits.csv",
     ];
 
     pub fn load(directory: &Path) -> Result<Self, FileError> {
@@ -67,7 +75,13 @@ impl Scenario {
         let limits = limits_path.exists().then(|| read_limits(&limits_path));
         let relinks_path = directory.join("relinks.csv");
         let relinks = (relinks_path.exists()).then(|| read_relinks(&relinks_path, &sites));
+        let zones_path = Some(directory.join("zones.csv")).filter(|path| path.exists());
+        let zoning = read_zoning(zones_path.as_deref(), &directory.join("sites.csv"))?;
+        let changes_path = Some(directory.join("zone_limits.csv")).filter(|path| path.exists());
+        let zone_limits = changes_path.map(|path| read_zone_limits(&path, &zoning.zones));
         Ok(Self {
+            zone_limits: zone_limits.transpose()?.unwrap_or_default(),
+            zoning,
             relinks: relinks.transpose()?.unwrap_or_default(),
             limits: limits.transpose()?.unwrap_or_default(),
             prices: prices.transpose()?.unwrap_or_default(),
@@ -84,7 +98,9 @@ impl Scenario {
     pub fn save(&self, directory: &Path) -> Result<(), FileError> {
         std::fs::create_dir_all(directory).with_path(directory)?;
         self.settings.save(&directory.join("scenario.toml"))?;
-        input::write_sites(&directory.join("sites.csv"), &self.sites)?;
+        input::write_zoned_sites(&directory.join("sites.csv"), &self.sites, &self.zoning)?;
+        write_zones(&directory.join("zones.csv"), &self.zoning.zones)?;
+        write_zone_limits(&directory.join("zone_limits.csv"), &self.zone_limits)?;
         let inverters_path = directory.join("inverters.csv");
         if !self.inverters.is_empty() {
             write_inverters(&inverters_path, &self.sites, &self.inverters)?;
@@ -97,6 +113,14 @@ impl Scenario {
         write_limits(&directory.join("limits.csv"), &self.limits)?;
         write_relinks(&directory.join("relinks.csv"), &self.relinks)?;
         write_faults(&directory.join("faults.csv"), &self.faults)
+    }
+
+    /// The changes of the cap and of the zones' limits, sorted by time.
+    pub fn list_limit_changes(&self) -> Vec<LimitChange> {
+        let mut changes = self.zone_limits.clone();
+        changes.extend(self.limits.iter().map(|row| LimitChange::from(*row)));
+        changes.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+        changes
     }
 
     pub fn get_inverter(&self, site_index: usize) -> Inverter {

@@ -267,6 +267,14 @@ impl Host {
     }
 
     /// `None` unless the host is a running gateway.
+    pub fn fetch_zone_list(&self, now: Instant) -> Option<nexbridge_api::zone::ZoneList> {
+        let process = self.process.as_ref()?;
+        let Role::Gateway(gateway, _) = &process.role else {
+            return None;
+        };
+        Some((gateway.view).build_zone_list(process.clock.read(now), usize::MAX))
+    }
+
     pub fn fetch_status(&self, now: Instant) -> Option<Status> {
         match self.process.as_ref().filter(|_| !self.is_paused)? {
             Process {
@@ -428,12 +436,19 @@ impl Host {
         };
         let audit = &mut self.liar.filter_audit(&mut process.audit);
         let services: &mut [&mut dyn Service] = match &mut process.role {
-            Role::Site(settlement) => &mut [&mut process.membership, audit, &mut **settlement, log],
+            Role::Site(settlement) => &mut [
+                &mut process.membership,
+                audit,
+                &mut **settlement,
+                &mut process.zones,
+                log,
+            ],
             Role::Gateway(gateway, settlement) => &mut [
                 &mut process.membership,
                 audit,
                 &mut **gateway,
                 &mut **settlement,
+                &mut process.zones,
                 log,
             ],
         };
@@ -506,6 +521,16 @@ impl Host {
             let saved_interval = ledger.settlement.get_saved_interval();
             (process.membership.get_state_handle())
                 .set_saved_interval(saved_interval.map(u64::from));
+            let node = &mut process.event_loop.node;
+            if node.get_manifest().parameters.has_zones
+                && let Some(device) = node
+                    .get_controller_mut()
+                    .map(|controller| controller.get_device())
+            {
+                let timeout = (device.get_revert_window())
+                    .map(|window| window.latest + device.get_stop_time());
+                (process.membership.get_state_handle()).set_watchdog_timeout(timeout);
+            }
         }
         if let Role::Gateway(gateway, _) = &mut process.role {
             let wall_time = self.clock.read(now, world.time_base).wall_time;

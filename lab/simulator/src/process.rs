@@ -15,6 +15,7 @@ use nexbridge_protocol::Node;
 use nexbridge_settlement::ClearingTimes;
 use nexbridge_settlement::gateway::{LinkedPool, PeerLinks, Pool};
 use nexbridge_types::{Instant, NodeManifest, SecretKey};
+use nexbridge_zones::ZoneService;
 use rand::{Rng, SeedableRng};
 use rand_chacha::{ChaCha8Rng, ChaCha20Rng};
 use std::time::Duration;
@@ -34,6 +35,7 @@ pub struct Process {
     pub role: Role,
     pub membership: MembershipService,
     pub audit: AuditService,
+    pub zones: ZoneService,
     /// Only in the command campaign, and in a scenario with limits.
     pub commands: Option<Box<CommandServices>>,
     /// The local time at which the process next does the work of its other threads.
@@ -121,6 +123,21 @@ impl Process {
         };
         let (identity, history) = ((manifest, secret), node.get_sum_history());
         let executor: Executor = Box::new(|job| job());
+        let zones = match &role {
+            Role::Site(_) => ZoneService::for_site(manifest),
+            Role::Gateway(gateway, _) => {
+                let (store, installed) = (store.cloned(), fleet.clone());
+                let get_manifest = move || {
+                    (store.as_ref().and_then(ManifestStore::get_manifest))
+                        .unwrap_or_else(|| installed.clone())
+                };
+                ZoneService::for_gateway(
+                    identity,
+                    Box::new(get_manifest),
+                    gateway.view.get_planner_handle(),
+                )
+            }
+        };
         let audit = match &role {
             Role::Site(_) => AuditService::for_site(identity, history, executor),
             Role::Gateway(gateway, _) => {
@@ -138,6 +155,7 @@ impl Process {
         };
         Self {
             audit,
+            zones,
             commands,
             event_loop: EventLoop::start(local_now, node, machine),
             driver: DriverState::default(),

@@ -4,7 +4,7 @@ use crate::clock::TimeBase;
 use crate::simulation::revisions::list_revisions;
 use nexbridge_fleet::change::Change;
 use nexbridge_scenario::{
-    FaultAction, LimitRow, NodeChange, Scenario, build_timeline, compute_snapshot_time_s,
+    FaultAction, LimitChange, NodeChange, Scenario, build_timeline, compute_snapshot_time_s,
 };
 use nexbridge_types::{Instant, NodeId, Power};
 use std::collections::VecDeque;
@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 const REPLAY_DELAY_S: f64 = 0.025;
 /// The operator repeats the prices, because the log may start late.
 const PRICE_SUBMISSION_TIMES_S: std::ops::Range<i32> = -8..0;
-/// The cap of time 0 is given during the start-up.
+/// The limits of time 0 are given during the start-up.
 const INITIAL_LIMIT_TIME_S: f64 = -12.0;
 
 pub enum Action {
@@ -22,7 +22,7 @@ pub enum Action {
     StartRollback(NodeId),
     SubmitSetpoint(Power),
     SubmitPrices,
-    ChangeLimit(LimitRow),
+    ChangeLimit(LimitChange),
     RetryLimitOrders,
     CommitChange(Box<Change>),
     /// Earlier requests reach a gateway again, at the moment at which it knows least.
@@ -53,7 +53,7 @@ pub fn build_schedule(scenario: &Scenario, time_base: TimeBase) -> VecDeque<(Ins
     for row in scenario.build_setpoint_schedule() {
         add_action(row.time_s, Action::SubmitSetpoint(row.power));
     }
-    for &row in &scenario.limits {
+    for row in scenario.list_limit_changes() {
         let time_s = if row.time_s > 0.0 {
             row.time_s
         } else {

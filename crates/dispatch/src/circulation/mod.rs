@@ -64,14 +64,8 @@ impl CirculationLimiter {
         let Some(share) = share else {
             return std::mem::take(self).envelope.is_some();
         };
-        let stop_time = (device.get_revert_window())
-            .and_then(|window| RELEASE_TIME.checked_sub(window.latest + compute_lag_time(device)));
-        let max_flow = (stop_time.filter(|time| !time.is_zero()))
-            .map_or(0.0, |time| device.get_ramp_rate() * time.as_secs_f64());
-        let reserve = (device.get_profile()).map_or(UNMEASURED_GAIN_RESERVE, |profile| {
-            GAIN_RESERVE * f64::from(profile.noise_w > 0.0)
-        });
-        let usable_w = share.cap.0 as f64 * (1.0 - reserve);
+        let max_flow = compute_stoppable_power(device, RELEASE_TIME);
+        let usable_w = share.cap.0 as f64 * (1.0 - compute_gain_reserve(device));
         self.is_stored = share.is_stored;
         let flows = (share.fractions).map(|fraction| (fraction * usable_w).min(max_flow));
         let previous = self.envelope.replace(Envelope {
@@ -233,4 +227,19 @@ impl CirculationLimiter {
 /// Returns the time in which the inverter follows a write, without that of its ramp.
 fn compute_lag_time(device: &Device) -> Duration {
     MIN_SETTLING_TIME + device.get_delay() * SETTLING_DELAY_COUNT
+}
+
+/// Returns the power that the inverter gives up within `duration` of its last write.
+pub(crate) fn compute_stoppable_power(device: &Device, duration: Duration) -> f64 {
+    let ramp_time = (device.get_revert_window())
+        .and_then(|window| duration.checked_sub(window.latest + compute_lag_time(device)));
+    (ramp_time.filter(|time| !time.is_zero()))
+        .map_or(0.0, |time| device.get_ramp_rate() * time.as_secs_f64())
+}
+
+/// Returns the part of a share that the site leaves to the error of its gain.
+pub(crate) fn compute_gain_reserve(device: &Device) -> f64 {
+    (device.get_profile()).map_or(UNMEASURED_GAIN_RESERVE, |profile| {
+        GAIN_RESERVE * f64::from(profile.noise_w > 0.0)
+    })
 }

@@ -129,7 +129,8 @@ impl Controller {
         }
         let previous_curve = self.curve;
         let is_continuous = self.is_fleet_active
-            && (self.schedule.get_newest_lease(request.continuity_until)).is_some();
+            && (self.schedule.get_newest_lease(request.continuity_until))
+                .is_some_and(|lease| self.schedule.is_usable(lease));
         match budget {
             // A curve that starts from 0 W has no balancing flow, so however few sites hear its lease or
             // its setpoint, their sum is between zero and the command.

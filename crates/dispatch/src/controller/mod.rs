@@ -5,6 +5,7 @@ mod report;
 mod retirement;
 mod status;
 mod write;
+mod zone;
 
 pub use status::StatusNoise;
 
@@ -21,6 +22,7 @@ use crate::slew::SlewBudget;
 use crate::sustain::SustainBasis;
 use crate::timing::LeaseTiming;
 use crate::tracker::CurveTracker;
+use crate::zone::ZoneLimiter;
 use curve::{remove_mean_weight, write_balance_lanes};
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::service::SustainedPeriod;
@@ -35,6 +37,7 @@ pub struct Controller {
     device: Device,
     balancer: Balancer,
     circulation: CirculationLimiter,
+    zones: Option<ZoneLimiter>,
     tracker: CurveTracker,
     schedule: Schedule,
     mean: MeanEstimate,
@@ -91,6 +94,7 @@ impl Controller {
             device: Device::new(nameplate),
             balancer: Balancer::default(),
             circulation: CirculationLimiter::default(),
+            zones: None,
             tracker: CurveTracker::default(),
             schedule: Schedule::default(),
             mean: MeanEstimate::default(),
@@ -293,7 +297,9 @@ impl Controller {
 
     /// Builds the input to a new epoch. `command` is as for [`Self::poll_write`].
     pub fn build_offer(&mut self, now: Instant, request: OfferRequest, command: Power) -> Offer {
+        self.update_zone_range();
         let offer = self.build_dispatch_offer(now, request, command);
+        self.is_delivering &= !self.exceeds_zone_range(now, command);
         self.add_measurements(now, request, offer)
     }
 

@@ -32,6 +32,7 @@ impl Controller {
             self.assigned = assigned;
         }
         let range = (self.circulation).compute_write_range(now, &self.schedule, command);
+        let range = self.compute_zone_write_range(now).clamp_range(range);
         self.assigned = Power(range.clamp(self.assigned.0 as f64) as i64);
         self.device.permitted_range = range;
         if self.assigned != Power::ZERO {

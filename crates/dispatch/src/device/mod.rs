@@ -79,8 +79,10 @@ pub struct Device {
     /// `None` unless commissioning found a ramp limit.
     ramp: Option<RampModel>,
     pub(crate) meter: MeterAligner,
-    /// The powers that a write may ask for under a cap, with its overdrive or its probe.
+    /// The powers that a write may ask for under a cap or in a zone, with its overdrive or its probe.
     pub(crate) permitted_range: PowerRange,
+    /// The powers that the site's zones leave to its offers.
+    pub(crate) zone_range: PowerRange,
     /// The power by which an offer may be rounded.
     offer_unit: f64,
     written: Write,
@@ -117,6 +119,7 @@ impl Device {
             ramp: None,
             meter: MeterAligner::new(None),
             permitted_range: PowerRange::UNBOUNDED,
+            zone_range: PowerRange::UNBOUNDED,
             offer_unit: 1.0,
             written: Write::default(),
             write_intervals: VecDeque::new(),
@@ -469,7 +472,9 @@ impl Device {
 
     /// Returns the powers that the battery can deliver for `duration_s` from the charge `level`.
     pub(crate) fn compute_offer_range(&self, level: f64, duration_s: f64) -> PowerRange {
-        (self.estimator).compute_power_range(self.compute_limits(level, duration_s))
+        (self.estimator)
+            .compute_power_range(self.compute_limits(level, duration_s))
+            .clamp_range(self.zone_range)
     }
 
     /// Returns the power that the battery is known to deliver for the assignment `assigned`.

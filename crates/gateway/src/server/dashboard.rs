@@ -43,6 +43,11 @@ const ASSETS: &[(&str, &str, &str)] = &[
         "text/javascript",
         include_str!("../../dashboard/status.js"),
     ),
+    (
+        "/zones.js",
+        "text/javascript",
+        include_str!("../../dashboard/zones.js"),
+    ),
 ];
 
 pub(super) fn build_dashboard_router<S: Clone + Send + Sync + 'static>() -> Router<S> {

@@ -63,6 +63,7 @@ impl RequestMetrics {
     pub fn encode(
         &self,
         status: &Status,
+        zones: &[nexbridge_api::zone::ZoneStatus],
         counters: &Counters,
         health: &ProcessHealth,
     ) -> Result<String> {
@@ -79,6 +80,7 @@ impl RequestMetrics {
                 .set(count.site_count.into());
         }
         registry.register(Box::new(versions))?;
+        super::zone_metrics::register_zone_gauges(&registry, zones)?;
         for (name, help, value) in list_gauges(status, health) {
             if let Some(value) = value {
                 let gauge = Gauge::new(name, help)?;
@@ -388,13 +390,23 @@ fn list_gauges(
         ),
         (
             "balancing_limited_by_power",
-            "1 while sites are outside the balance band, and no cap holds them back",
+            "1 while sites are outside the balance band, and no cap or zone holds them back",
             from_flag(status.balancing == BalancingState::LimitedByPower),
         ),
         (
             "balancing_limited_by_cap",
             "1 while the cap on circulating power holds back the balancing",
             from_flag(status.balancing == BalancingState::LimitedByCap),
+        ),
+        (
+            "balancing_limited_by_zones",
+            "1 while the zones' limits hold back the balancing",
+            from_flag(status.balancing == BalancingState::LimitedByZones),
+        ),
+        (
+            "command_limited_by_zones",
+            "1 while the zones' limits hold back the command",
+            from_flag(status.zones.is_some_and(|zones| zones.is_command_limited)),
         ),
         (
             "manifest_revision",

@@ -20,6 +20,7 @@ mod state;
 mod storage;
 mod tls;
 mod writer;
+mod zone_metrics;
 
 pub use access::read_access_token;
 pub use backup::back_up_gateway;
@@ -105,6 +106,14 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         }),
         view.get_audit_handle(),
     );
+    let planned_manifests = manifests.clone();
+    runtime.add_service(Box::new(nexbridge_zones::ZoneService::for_gateway(
+        (&manifest, &options.secret),
+        Box::new(move || {
+            (planned_manifests.get_manifest()).expect("a gateway has the full manifest")
+        }),
+        view.get_planner_handle(),
+    )));
     let verdict_file = StateFile::new(options.data_directory.join("verdicts.json"));
     audit.restore_verdicts(
         read_clock(),

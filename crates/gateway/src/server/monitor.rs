@@ -1,7 +1,7 @@
 //! The gateway's periodic work: the node's state, events, the history, the status stream and the
 //! TLS certificate.
 
-use super::history::Record;
+use super::history::{Record, ZoneSampler};
 use super::state::{GatewayState, Notification};
 use super::tls::Certificate;
 use nexbridge_api::quantity::format_time;
@@ -14,6 +14,7 @@ use std::time::Duration;
 use tokio::time::MissedTickBehavior;
 
 const PERIOD: Duration = Duration::from_millis(500);
+const ZONE_PERIOD: Duration = Duration::from_secs(2);
 const CERTIFICATE_PERIOD: Duration = Duration::from_secs(2);
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(86_400);
 
@@ -41,6 +42,7 @@ pub(super) fn build_command_observer(state: Arc<GatewayState>) -> impl FnMut(Ins
 pub(super) async fn monitor_fleet(state: Arc<GatewayState>) {
     let mut ticks = tokio::time::interval(PERIOD);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let (mut zone_sampler, mut zones_due_at) = (ZoneSampler::default(), read_clock());
     loop {
         ticks.tick().await;
         // If the node's queue is full, the next period repeats the job.
@@ -57,6 +59,12 @@ pub(super) async fn monitor_fleet(state: Arc<GatewayState>) {
             .for_each(|event| state.record_event(event));
         let status = state.build_status();
         state.append_record(Record::Status(Box::new(status.clone())));
+        if status.zones.is_some() && status.holds_command && read_clock() >= zones_due_at {
+            zones_due_at = read_clock() + ZONE_PERIOD;
+            let list = state.lock_view().build_zone_list(read_clock(), usize::MAX);
+            let records = zone_sampler.select_records(status.fleet_time_ms, list.zones);
+            state.append_record(Record::Zones(records));
+        }
         // Sending fails only when there is no subscriber.
         drop((state.notifications).send(Notification::Status(Arc::new(status))));
     }

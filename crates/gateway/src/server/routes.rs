@@ -16,6 +16,7 @@ use axum::{Json, Router, middleware};
 use futures_util::{Stream, StreamExt, stream};
 use nexbridge_api::mesh::MeshStatus;
 use nexbridge_api::releases::ReleaseList;
+use nexbridge_api::zone::ZoneList;
 use nexbridge_api::{ErrorResponse, ManifestReceipt, OutageList, Refusal, RefusalCode, Status};
 use nexbridge_fleet::update::MAX_UPDATE_LENGTH;
 use nexbridge_node::read_clock;
@@ -40,6 +41,7 @@ pub(super) type SharedState = State<Arc<GatewayState>>;
         get_outages,
         get_releases,
         get_mesh,
+        get_zones,
         stream_events,
         history::routes::get_power_history,
         history::routes::get_event_history,
@@ -69,6 +71,7 @@ pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Ro
         .route("/v1/status", get(get_status))
         .route("/v1/outages", get(get_outages))
         .route("/v1/mesh", get(get_mesh))
+        .route("/v1/zones", get(get_zones))
         .route("/v1/releases", get(get_releases))
         .route("/v1/events", get(stream_events))
         .route("/v1/power/history", get(history::routes::get_power_history))
@@ -157,6 +160,22 @@ async fn get_mesh(
     .await
 }
 
+/// List the zones with their powers and limits
+#[utoipa::path(get, path = "/v1/zones", params(ListParameters), responses(
+    (status = 200, description = "The newest figures", body = ZoneList),
+    (status = 400, description = "Invalid parameter", body = Refusal),
+))]
+async fn get_zones(
+    State(state): SharedState,
+    query: Result<Query<ListParameters>, QueryRejection>,
+) -> Result<Response, ErrorResponse> {
+    let limit = query?.limit.unwrap_or(usize::MAX);
+    run_blocking(state, JobClass::OutageList, move |state| {
+        Ok(state.lock_view().build_zone_list(read_clock(), limit))
+    })
+    .await
+}
+
 /// List the sites by the release that they run
 #[utoipa::path(get, path = "/v1/releases", responses((status = 200, description = "The newest list", body = ReleaseList)))]
 async fn get_releases(State(state): SharedState) -> Result<Response, ErrorResponse> {
@@ -217,9 +236,16 @@ async fn submit_manifest_update(
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The Prometheus text format", content_type = "text/plain", body = String)))]
 async fn get_metrics(State(state): SharedState) -> Result<impl IntoResponse, ErrorResponse> {
     let counters = *state.lock_counters();
-    let text = (state
-        .metrics
-        .encode(&state.build_status(), &counters, &state.get_health()))
+    let zones = state
+        .lock_view()
+        .build_zone_list(read_clock(), usize::MAX)
+        .zones;
+    let text = (state.metrics.encode(
+        &state.build_status(),
+        &zones,
+        &counters,
+        &state.get_health(),
+    ))
     .map_err(|error| Refusal::new(RefusalCode::Unavailable, error.to_string()))?;
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
 }

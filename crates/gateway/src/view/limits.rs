@@ -1,25 +1,21 @@
 //! How far each limit has taken effect, and the events of their changes.
 
 use super::FleetView;
+use super::zones::ZoneLimitLog;
 use nexbridge_api::quantity::format_quantity;
 use nexbridge_api::{ActiveLimit, BalancingState, EventKind, LimitId, LimitState, Status};
 use nexbridge_commands::{HeldLimit, OrderId};
-use nexbridge_types::limit::RELEASE_TIME;
-use nexbridge_types::{FleetTime, Instant, NodeId, RoundReport};
+use nexbridge_types::limit::{LimitKind, RELEASE_TIME, TermTracker};
+use nexbridge_types::{FleetTime, Instant, RoundReport};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// No lease of a fast mesh is longer. That of a slow one lasts at most this multiple of the usual age of a result.
-const MAX_USUAL_LEASE_LENGTH: Duration = Duration::from_secs(3);
-const LEASE_LENGTH_FACTOR: f64 = 1.5;
-/// An initiator that is cut off renews its last result for two leases, and the last one then runs out.
-const DISPLACED_LEASE_COUNT: u32 = 3;
 /// A limit has reached the sites that an epoch counts if it starts this much later.
 const SPREAD_TIME: Duration = Duration::from_secs(2);
 /// Events list a change of whether the cap holds back the balancing once it has lasted this long.
 const BALANCING_EVENT_DELAY: Duration = Duration::from_secs(5);
 
-/// Of a limit that applies.
+/// Of a cap that applies.
 struct Progress {
     /// Only an epoch that has started since then is evidence.
     applied_at: Instant,
@@ -38,8 +34,7 @@ pub(super) struct LimitTracker {
     informed_site_count: u32,
     /// The standing limits at the newest round with a gateway majority.
     informed_ids: BTreeSet<OrderId>,
-    /// The initiator of that round, and since when it has been.
-    term: Option<(Option<NodeId>, Instant)>,
+    term: TermTracker,
     /// Whether the newest demand has reached its cap.
     is_cap_reached: bool,
 }
@@ -58,22 +53,12 @@ impl LimitTracker {
             self.informed_site_count = 0;
         }
         self.informed_ids = standing_ids;
-        if !is_continuous || (self.term).is_none_or(|(initiator, _)| initiator != report.initiator)
-        {
-            self.term = Some((report.initiator, now));
-        }
+        self.term.handle_report(now, report, is_continuous);
         if let Some((circulation, cap)) = report.circulation.zip(report.circulation_cap) {
             let informed_count = u32::from(has_spread) * circulation.bound_site_count;
             self.informed_site_count = self.informed_site_count.max(informed_count);
             self.is_cap_reached = circulation.demand >= cap;
         }
-    }
-
-    /// Returns when the leases that precede the one of `report` have lost their effect.
-    fn compute_release_time(&self, now: Instant, report: &RoundReport) -> Instant {
-        let length = MAX_USUAL_LEASE_LENGTH.max(report.usual_age.mul_f64(LEASE_LENGTH_FACTOR));
-        let term_started_at = self.term.map_or(now, |(_, time)| time);
-        (now + length).max(term_started_at + length * DISPLACED_LEASE_COUNT) + RELEASE_TIME
     }
 }
 
@@ -93,7 +78,14 @@ impl FleetView {
         let (tracker, enrolled_count) = (&mut self.limits, self.parameters.site_count);
         let applying = (self.stops.limits.iter())
             .filter(|held| !held.is_released && held.limit.applies_at(time));
-        let limits = BTreeMap::from_iter(applying.map(|held| (held.id, held.limit)));
+        let (caps, zone_limits): (Vec<_>, Vec<_>) =
+            applying.partition(|held| held.limit.kind == LimitKind::Circulating);
+        (self.zones).handle_round(
+            now,
+            report,
+            zone_limits.iter().map(|held| held.limit).collect(),
+        );
+        let limits = BTreeMap::from_iter(caps.iter().map(|held| (held.id, held.limit)));
         tracker.progress.retain(|id, _| limits.contains_key(id));
         for (id, limit) in &limits {
             tracker.progress.entry(*id).or_insert(Progress {
@@ -107,7 +99,7 @@ impl FleetView {
             return;
         }
         tracker.handle_report(now, report, is_continuous);
-        let release_time = tracker.compute_release_time(now, report);
+        let release_time = tracker.term.find_lease_end(now, report) + RELEASE_TIME;
         let is_fleet_informed = tracker.informed_site_count >= enrolled_count;
         let bound_count = (report.circulation).map(|circulation| circulation.bound_site_count);
         for (progress, limit) in tracker.progress.values_mut().zip(limits.into_values()) {
@@ -145,6 +137,12 @@ impl FleetView {
                 LimitState::Expired
             } else if !held.limit.applies_at(time) {
                 LimitState::Scheduled
+            } else if held.limit.kind != LimitKind::Circulating {
+                match self.zones.planner.check_delivery(&held.limit) {
+                    None => LimitState::Pending,
+                    Some(false) => LimitState::Partial,
+                    Some(true) => LimitState::Delivered,
+                }
             } else {
                 (self.limits.progress.get(&held.id))
                     .map_or(LimitState::Pending, |progress| progress.state)
@@ -166,6 +164,7 @@ impl FleetView {
 /// Turns changes of the limits in the status into events.
 #[derive(Default)]
 pub(super) struct LimitLog {
+    zones: ZoneLimitLog,
     cap_w: Option<i64>,
     is_delivered: bool,
     is_balancing_capped: bool,
@@ -175,7 +174,7 @@ pub(super) struct LimitLog {
 
 impl LimitLog {
     pub fn add_status(&mut self, now: Instant, status: &Status) -> Vec<(EventKind, String)> {
-        let mut events = Vec::new();
+        let mut events = self.zones.add_status(status);
         let cap_w = status.circulating_limit_w;
         let cap = cap_w.map(|cap_w| format_quantity(cap_w, "W"));
         if std::mem::replace(&mut self.cap_w, cap_w) != cap_w {
@@ -185,7 +184,10 @@ impl LimitLog {
             });
             events.push((EventKind::LimitChanged, message));
         }
-        let lowest = status.limits.iter().find(|limit| limit.applies());
+        let lowest = status
+            .limits
+            .iter()
+            .find(|held| held.applies() && held.limit.is_cap());
         if let Some(cap) = &cap
             && lowest.is_some_and(|limit| limit.state == LimitState::Delivered)
             && !std::mem::replace(&mut self.is_delivered, true)

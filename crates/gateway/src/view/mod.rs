@@ -17,6 +17,7 @@ mod shortfall;
 mod shortfall_log;
 mod status;
 mod submission;
+mod zones;
 
 pub use pending::UnfiledSites;
 pub use request::{Answer, PendingAnswer, RequestSummary, VerifiedRequest};
@@ -87,6 +88,7 @@ pub struct FleetView {
     control: Control,
     stops: Arc<StopSummary>,
     limits: limits::LimitTracker,
+    zones: zones::ZoneView,
     timeline: CommandTimeline,
     rate_limit: RateLimit,
     event_detector: EventDetector,
@@ -116,6 +118,7 @@ impl FleetView {
             control: Control::default(),
             stops: Arc::default(),
             limits: Default::default(),
+            zones: Default::default(),
             timeline: CommandTimeline::default(),
             rate_limit: RateLimit::default(),
             event_detector: EventDetector::default(),
@@ -147,6 +150,7 @@ impl FleetView {
 
     /// Takes the timeouts of the previous run.
     pub fn restore_watchdog_timeouts(&mut self, timeouts: WatchdogTimeouts) {
+        self.zones.planner.restore_timeouts(timeouts.clone());
         self.roster.watchdog_timeouts = timeouts;
     }
 
@@ -171,7 +175,8 @@ impl FleetView {
                 round.expired_at.get_or_insert(now);
             }
             (ServiceEvent::ManifestChanged(manifest), _) => {
-                self.parameters = manifest.parameters.clone()
+                self.parameters = manifest.parameters.clone();
+                self.zones.discard_powers();
             }
             _ => {}
         }
@@ -249,6 +254,7 @@ impl FleetView {
         }
         let time = result.changed_at.unwrap_or(self.get_fleet_time(now));
         let events = result.sites.map_or(Vec::new(), |sites| {
+            self.zones.planner.handle_sites(now, &sites);
             self.roster.apply_list(manifest, &sites, time)
         });
         self.roster.confirm_list(self.get_fleet_time(now));

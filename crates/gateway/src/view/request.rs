@@ -292,6 +292,7 @@ impl FleetView {
             }
             Command::Limit(order) => {
                 context.check_limit(&order.value)?;
+                self.check_limited_zone(&order.value.limit)?;
                 AcceptedOrder::Limit(stops.submit_limit(now, context.time, order))
             }
             Command::LimitRelease(release) => {

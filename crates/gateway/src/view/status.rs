@@ -74,9 +74,12 @@ impl FleetView {
             control: self.control,
             stop: self.stops.find_newest_stop().map(describe_stop),
             stops: self.stops.stops.iter().map(describe_stop).collect(),
-            circulating_limit_w: (limits.iter().find(|held| held.applies()))
-                .map(|held| held.limit.power_w),
+            circulating_limit_w: (limits
+                .iter()
+                .find(|held| held.applies() && held.limit.is_cap()))
+            .map(|held| held.limit.power_w),
             limits,
+            zones: self.build_zone_summary(fresh_report, commanded_w),
             setpoint: setpoint.map(|(held, expires_at)| ActiveSetpoint {
                 sequence: held.setpoint.value.sequence,
                 rank: held.times.rank,
@@ -126,6 +129,11 @@ impl FleetView {
                     if report.unbalanced_site_count > 0 && self.is_balancing_capped(report) =>
                 {
                     BalancingState::LimitedByCap
+                }
+                Some(report)
+                    if report.unbalanced_site_count > 0 && self.zones.is_balancing_limited =>
+                {
+                    BalancingState::LimitedByZones
                 }
                 Some(report) if report.unbalanced_site_count > 0 => BalancingState::LimitedByPower,
                 Some(_) if self.round.as_ref().is_some_and(Round::has_mean_level) => {

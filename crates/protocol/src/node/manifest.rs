@@ -8,6 +8,7 @@ impl Node {
     pub(super) fn apply_manifest(&mut self, now: Instant, manifest: Box<NodeManifest>) {
         let old = std::mem::replace(&mut self.manifest, (*manifest).clone());
         self.review_setpoint(now);
+        self.command.apply_zone_membership(&manifest, true);
         if let Some(controller) = &mut self.command.controller
             && old.member.nameplate != manifest.member.nameplate
         {

@@ -141,6 +141,7 @@ impl Node {
         if let Some(controller) = &mut node.command.controller {
             controller.set_status_noise(StatusNoise::from_secret(secret));
         }
+        node.command.apply_zone_membership(&node.manifest, false);
         node.update_links(now);
         node.update_inlet_link(now);
         Ok(node)

@@ -74,6 +74,12 @@ impl Node {
                         }
                         ServiceOutput::HoldPower(is_held) => self.command.is_power_held = is_held,
                         ServiceOutput::ApplyLimits(limits) => self.command.limits = limits,
+                        ServiceOutput::ApplyZoneGrant(grant) => {
+                            self.command.handle_zone_grant(now, grant)
+                        }
+                        ServiceOutput::ScheduleZones(schedule) => {
+                            self.rounds.zones.schedule = schedule
+                        }
                         ServiceOutput::ApplyStop(state) => self.command.handle_stop(now, state),
                     }
                 }

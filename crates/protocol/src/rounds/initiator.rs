@@ -46,9 +46,10 @@ impl Rounds {
         let circulation_cap = (context.command.limits)
             .find_lowest(LimitKind::Circulating, self.get_trusted_time(now));
         let common_stall = find_common_stall(&links);
+        let has_zones = parameters.has_zones && self.id.is_gateway();
         let mut statement = Statement {
             layout: Layout::from_level(parameters.get_active_level()),
-            topic: Topic::select_for_epoch(id.sequence, circulation_cap.is_some()),
+            topic: Topic::select_for_epoch(id.sequence, circulation_cap.is_some(), has_zones),
             initiator: self.id,
             unit_exponent: LaneUnit::from_parameters(parameters).exponent,
             time,
@@ -75,6 +76,7 @@ impl Rounds {
             held_commands: self.issuer.list_held_commands(now).map(Into::into),
             basis: Basis::None,
             circulation_cap,
+            zones: None,
         };
         let timing = statement.get_timing(parameters);
         if id.sequence == 0 {
@@ -101,6 +103,12 @@ impl Rounds {
             }
             (None, None) => Basis::None,
         };
+        statement.zones = has_zones.then(|| {
+            let leased = statement.get_lease().map(|lease| lease.result.totals);
+            let totals = leased.or(held.map(|held| held.totals));
+            let site_count = totals.map_or(0, |totals| totals.get_site_count());
+            (self.zones).build_query(now, statement.topic, site_count, parameters)
+        });
         self.ratio.complete_statement(context, id, &mut statement);
         log::debug!(
             "{:?} {} announces {id}: {statement}",
@@ -293,6 +301,7 @@ impl Rounds {
                 holds_command: finished.has_quorum,
                 commanded_power,
                 circulation_cap: statement.circulation_cap,
+                zones: statement.get_zone_epoch(),
                 ..result.totals.build_report(target.unwrap_or_default())
             };
             let kind = (self.issuer).handle_total(

@@ -44,6 +44,7 @@ impl Rounds {
             && id.rank.is_gateway_term()
             && holds_lease_of_term(context, result_id.rank)
         {
+            (context.command).handle_zone_query(statement.zones.as_ref());
             (context.command).extend_lease(context.now, announced_at + end.into());
         }
         let Some((result_id, announced)) =
@@ -87,6 +88,9 @@ impl Rounds {
                 ),
             },
         };
+        if pending.lease.holds_command {
+            (context.command).handle_zone_query(statement.zones.as_ref());
+        }
         self.close_gap(context, id, &mut pending);
         self.apply_unproven_takeover(context);
         // The proof that crosses the links takes longer, and a burst of loss can hold it up.
@@ -258,6 +262,7 @@ impl Rounds {
             is_manifest_current: initiator.is_gateway()
                 && epoch.announcement.statement.manifest_revision <= context.parameters.revision,
             circulation_cap: epoch.announcement.statement.circulation_cap,
+            zones: epoch.announcement.statement.get_zone_epoch(),
             parent: parent_index.map(|index| context.peers[index]),
             curve_source: result.source,
             ..RoundReport::default()

@@ -86,6 +86,7 @@ pub struct Rounds {
     /// At a gateway, the sum of the sites' highest ratings.
     pub peak_rating: Power,
     pub stalls: OwnStalls,
+    pub zones: crate::zones::ZoneAnnouncer,
     id: NodeId,
     /// Signs a gateway's announcements and conversions. `None` at a site.
     pub secret: Option<SecretKey>,
@@ -131,6 +132,7 @@ impl Rounds {
             power_cap: None,
             peak_rating: Power::ZERO,
             stalls: OwnStalls::default(),
+            zones: Default::default(),
             secret: id.is_gateway().then(|| secret.clone()),
             gateway_terms: TermHistory::new(now),
             site_terms: TermHistory::new(now),
@@ -413,9 +415,11 @@ impl Rounds {
         }
         self.ratio.handle_epoch_start(context, id);
         self.update_cap_share(context, id, statement, started_at);
-        let offer = context
-            .command
-            .build_offer(now, statement.topic, request, parameters);
+        let zone_query = (statement.zones.as_ref()).filter(|_| id.rank.is_gateway_term());
+        let offer =
+            context
+                .command
+                .build_offer(now, (statement.topic, zone_query), request, parameters);
         let offer = (self.ratio).handle_offer(context, id, (statement, started_at), offer);
         let held = (context.command.get_newest_lease()).filter(|held| now < held.get_end());
         let basis_id = announcement.get_basis_id(id);

@@ -106,6 +106,7 @@ impl Site {
         };
         let statement = Statement {
             circulation_cap: None,
+            zones: None,
             layout: Layout::from_level(Level::FIRST),
             topic: Topic::NONE,
             manifest_revision: 1,

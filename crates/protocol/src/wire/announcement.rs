@@ -9,6 +9,7 @@ use bytes::BufMut;
 use nexbridge_dispatch::{FleetTotals, INSTANT_MARGIN, LANE_COUNT, LaneUnit, LeaseTiming, Topic};
 use nexbridge_types::service::TotalsSource;
 use nexbridge_types::signed::{Signature, is_valid_signature, sign_bytes};
+use nexbridge_types::zone::{ZoneEpoch, ZoneQuery};
 use nexbridge_types::{Encoded, FleetParameters, GatewaySet, Instant, NodeId, Power, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -129,6 +130,8 @@ pub struct Statement {
     pub basis: Basis,
     /// The lowest limit on circulating power that applies at the initiator. Only a gateway's counts.
     pub circulation_cap: Option<Power>,
+    /// `None` unless the fleet has zones. Only a gateway's counts.
+    pub zones: Option<ZoneQuery>,
 }
 
 /// What a node needs in order to join an epoch.
@@ -158,6 +161,12 @@ impl Statement {
             Basis::Lease(lease) => Some(lease),
             Basis::None | Basis::Inherited { .. } => None,
         }
+    }
+
+    pub(crate) fn get_zone_epoch(&self) -> Option<ZoneEpoch> {
+        // Only a gateway states a time.
+        let (time, query) = (self.time?.time, self.zones?);
+        Some(ZoneEpoch { time, query })
     }
 
     pub(crate) fn get_duration(&self) -> Duration {

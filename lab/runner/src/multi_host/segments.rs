@@ -72,6 +72,7 @@ pub fn join_segments(
         traces.exclusions.extend(segment.exclusions);
         // An operator that restarts gives the earlier caps again.
         (traces.limits).extend(segment.limits.iter().skip(traces.limits.len()));
+        (traces.zone_limits).extend(segment.zone_limits.iter().skip(traces.zone_limits.len()));
     }
     (traces.power, traces.batteries) = (joined.power, joined.batteries);
     (traces.setpoints, traces.status) = (joined.setpoints, joined.status);

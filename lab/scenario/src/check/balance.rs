@@ -27,6 +27,8 @@ const ENTRY_HYSTERESIS_POINTS: f64 = 0.05;
 pub(super) struct Group<'a> {
     pub run: &'a Run<'a>,
     pub site_indexes: Vec<usize>,
+    /// All sites of the scenario, with the power limits that they can count on.
+    sites: &'a [Site],
     pub holds_command: bool,
 }
 
@@ -68,18 +70,22 @@ pub(super) fn check_balance(run: &Run, figures: &mut Figures) -> Vec<Rule> {
             period[0].start_s.max(active_s),
             period[period.len() - 1].end_s,
         );
-        let has_same_cap = |left: &Snapshot, right: &Snapshot| {
+        let has_same_limits = |left: &Snapshot, right: &Snapshot| {
             run.get_cap_w(left.time_s) == run.get_cap_w(right.time_s)
+                && (run.envelopes.as_ref()).is_none_or(|envelopes| {
+                    !envelopes.has_change(left.time_s.next_up(), right.time_s + 1.0)
+                })
         };
         for snapshots in snapshots
-            .chunk_by(has_same_cap)
+            .chunk_by(has_same_limits)
             .filter(|chunk| chunk.len() > 1)
         {
-            // An island does not balance under a cap, and may have missed its end.
-            let has_had_cap =
-                (run.traces.limits.first()).is_some_and(|row| row.time_s <= snapshots[0].time_s);
-            for group in
-                list_groups(run, &period[0]).filter(|group| group.holds_command || !has_had_cap)
+            // An island does not balance in a fleet with zones. Nor does it under a cap, whose end it may have missed.
+            let has_had_limit = run.envelopes.is_some()
+                || (run.traces.limits.first()).is_some_and(|row| row.time_s <= snapshots[0].time_s);
+            let sites = run.list_limited_sites(snapshots[0].time_s);
+            for group in list_groups(run, &sites, &period[0])
+                .filter(|group| group.holds_command || !has_had_limit)
             {
                 group.check_period(snapshots, &mut rules);
             }
@@ -109,7 +115,11 @@ pub(super) fn check_balance(run: &Run, figures: &mut Figures) -> Vec<Rule> {
     vec![rules.time, rules.band, rules.throughput, rules.status]
 }
 
-fn list_groups<'a>(run: &'a Run, segment: &Segment) -> impl Iterator<Item = Group<'a>> {
+fn list_groups<'a>(
+    run: &'a Run,
+    sites: &'a [Site],
+    segment: &Segment,
+) -> impl Iterator<Item = Group<'a>> {
     let mut labels = segment.expand_labels();
     for (site_index, _) in &segment.battery_faults {
         labels[*site_index] = STOPPED;
@@ -127,6 +137,7 @@ fn list_groups<'a>(run: &'a Run, segment: &Segment) -> impl Iterator<Item = Grou
         .into_iter()
         .map(move |(label, site_indexes)| Group {
             run,
+            sites,
             site_indexes,
             holds_command: Some(label) == holder,
         });
@@ -136,7 +147,11 @@ fn list_groups<'a>(run: &'a Run, segment: &Segment) -> impl Iterator<Item = Grou
 impl Run<'_> {
     /// The lowest and the highest charge of the connected sites, in points relative to their mean.
     pub(crate) fn measure_connected_charge(&self, snapshot: &Snapshot) -> Option<(f64, f64)> {
-        let mut groups = list_groups(self, self.topology.get_segment(snapshot.time_s));
+        let mut groups = list_groups(
+            self,
+            &self.effective_sites,
+            self.topology.get_segment(snapshot.time_s),
+        );
         groups
             .find(|group| group.holds_command)
             .map(|group| group.measure_deviations(snapshot))
@@ -148,12 +163,9 @@ impl Group<'_> {
         &'s self,
         snapshot: &'s Snapshot,
     ) -> impl Iterator<Item = (&'s Site, f64)> + Clone {
-        self.site_indexes.iter().map(|index| {
-            (
-                &self.run.effective_sites[*index],
-                snapshot.rows[*index].soc_percent,
-            )
-        })
+        self.site_indexes
+            .iter()
+            .map(|index| (&self.sites[*index], snapshot.rows[*index].soc_percent))
     }
 
     /// The mean is weighted by capacity.
@@ -186,7 +198,7 @@ impl Group<'_> {
         let nameplates = self
             .site_indexes
             .iter()
-            .map(|index| self.run.effective_sites[*index].nameplate);
+            .map(|index| self.sites[*index].nameplate);
         let capacity_wh: f64 = nameplates
             .clone()
             .map(|nameplate| nameplate.capacity.0 as f64)
@@ -284,8 +296,9 @@ impl Group<'_> {
         let reference_time_s = find_time(CentralDispatcher::new(self.list_levels(&snapshots[0])));
         let mut deadline_s = self.compute_deadline_s(reference_time_s);
         let mut offset_reference_time_s = None;
-        // A cap makes power scarce, as a large command does.
+        // A cap or an envelope makes power scarce, as a large command does.
         if (cap_w.is_some()
+            || self.sites != self.run.effective_sites
             || self.has_large_command(start_s, (start_s + deadline_s).min(self.run.duration_s)))
             && let Some(dispatcher) = self.build_offset_dispatcher(&snapshots[0])
         {
@@ -340,7 +353,7 @@ impl Group<'_> {
     fn has_large_command(&self, start_s: f64, end_s: f64) -> bool {
         let (mut charge_w, mut discharge_w) = (0.0, 0.0);
         for index in &self.site_indexes {
-            let nameplate = self.run.effective_sites[*index].nameplate;
+            let nameplate = self.sites[*index].nameplate;
             charge_w += LARGE_COMMAND_FRACTION * nameplate.max_charge.0 as f64;
             discharge_w += LARGE_COMMAND_FRACTION * nameplate.max_discharge.0 as f64;
         }

@@ -5,7 +5,7 @@
 
 use super::run::slice_by_time;
 use super::{DISPATCH_DEADLINE_S, Figures, Rule, Run};
-use crate::{FaultAction, Inverter, LimitRow};
+use crate::{FaultAction, Inverter, Scenario};
 use std::ops::Range;
 
 /// A cap binds this soon in a fleet with ideal inverters and reference links that has no fault.
@@ -23,7 +23,7 @@ const SETTLING_LAG_COUNT: f64 = 8.0;
 /// An overshoot has ended this long after the last snapshot before its step.
 const RINGING_TIME_S: f64 = 3.0;
 /// Sites round their powers to whole watts, and each lane to its unit.
-const ROUNDING_W_PER_SITE: f64 = 2.0;
+pub(super) const ROUNDING_W_PER_SITE: f64 = 2.0;
 
 /// The time and the circulating power of each sample of `gross_power.csv` or, if that is incomplete, of `batteries.csv`.
 fn list_samples(run: &Run) -> Vec<(f64, f64)> {
@@ -41,8 +41,8 @@ fn list_samples(run: &Run) -> Vec<(f64, f64)> {
 }
 
 /// Returns the time in which the slowest inverter goes from its rating to 0 W.
-fn compute_stop_time_s(run: &Run) -> f64 {
-    let inverters = (0..run.scenario.sites.len()).map(|index| run.scenario.get_inverter(index));
+pub(super) fn compute_stop_time_s(scenario: &Scenario) -> f64 {
+    let inverters = (0..scenario.sites.len()).map(|index| scenario.get_inverter(index));
     (inverters.map(|inverter| {
         inverter.dead_time_s
             + SETTLING_LAG_COUNT * inverter.lag_s
@@ -58,7 +58,7 @@ fn list_reversals(run: &Run) -> Vec<Range<f64>> {
     let calm_duration_s = FLOOD_TIME_S
         + FLOOD_ROUND_TRIP_COUNT * (settings.round_trip_ms + settings.jitter_ms) / 1e3
         + FLOOD_BURST_COUNT * settings.loss_burst_s
-        + compute_stop_time_s(run);
+        + compute_stop_time_s(run.scenario);
     let reversals = run.changes.iter().filter_map(|change| {
         let time_s = change.time_s;
         // A lost site holds its power, and a lost gateway delays the setpoint.
@@ -82,21 +82,35 @@ fn compute_offset_power_w(run: &Run) -> f64 {
     f64::max(discharge_w, charge_w)
 }
 
+/// Returns the share of a step by which `inverter` overshoots it.
+pub(super) fn compute_overshoot_share(inverter: &Inverter) -> f64 {
+    let ratio = inverter.damping_ratio.filter(|ratio| *ratio < 1.0);
+    ratio.map_or(0.0, |ratio| {
+        (-std::f64::consts::PI * ratio / (1.0 - ratio * ratio).sqrt()).exp()
+    })
+}
+
 /// Returns the power by which the underdamped inverters may overshoot their steps around `time_s`. They do so after
-/// a revert too, which no site can prevent.
-fn compute_ringing_power_w(run: &Run, time_s: f64) -> f64 {
+/// a revert too, which no site can prevent. With `sign`, only the part of a step counts that starts on the other side of 0 W.
+pub(super) fn compute_ringing_power_w(
+    run: &Run,
+    site_indexes: impl Iterator<Item = usize>,
+    time_s: f64,
+    sign: Option<f64>,
+) -> f64 {
     let snapshots = run.get_snapshots(time_s - RINGING_TIME_S, time_s + 1.0);
-    let compute_overshoot_w = |(index, inverter): (usize, &Inverter)| {
-        let ratio = inverter.damping_ratio.filter(|ratio| *ratio < 1.0)?;
-        let powers_w = snapshots
-            .iter()
-            .map(|snapshot| snapshot.rows[index].power_w);
-        let step_w = powers_w.clone().reduce(f64::max)? - powers_w.reduce(f64::min)?;
-        Some(step_w * (-std::f64::consts::PI * ratio / (1.0 - ratio * ratio).sqrt()).exp())
+    let compute_overshoot_w = |index: usize| {
+        let powers_w =
+            (snapshots.iter()).map(|snapshot| snapshot.rows[index].power_w * sign.unwrap_or(1.0));
+        let end_w = if sign.is_some() {
+            0.0
+        } else {
+            powers_w.clone().reduce(f64::max)?
+        };
+        let step_w = (end_w - powers_w.reduce(f64::min)?).max(0.0);
+        Some(step_w * compute_overshoot_share(&run.scenario.get_inverter(index)))
     };
-    (run.scenario.inverters.iter().enumerate())
-        .filter_map(compute_overshoot_w)
-        .sum()
+    site_indexes.filter_map(compute_overshoot_w).sum()
 }
 
 impl Run<'_> {
@@ -119,9 +133,9 @@ impl Run<'_> {
         })
     }
 
-    /// Returns when the cap of `row` must bind, whatever the status says.
-    fn find_cap_deadline_s(&self, row: &LimitRow) -> Option<f64> {
-        let (start_s, settings) = (row.time_s, &self.scenario.settings);
+    /// Returns when a limit that is given at `start_s` must bind, whatever the status says.
+    pub(super) fn find_limit_deadline_s(&self, start_s: f64) -> Option<f64> {
+        let settings = &self.scenario.settings;
         let is_whole = |end_s| {
             let mut segments = self.topology.get_segments(start_s, end_s).iter();
             segments.all(|segment| {
@@ -145,7 +159,7 @@ impl Run<'_> {
         {
             return Some(calm_end_s);
         }
-        let duration_s = DEADLINE_S + compute_stop_time_s(self);
+        let duration_s = DEADLINE_S + compute_stop_time_s(self.scenario);
         let segments = self.topology.get_segments(start_s, self.duration_s);
         let mut periods =
             segments.chunk_by(|left, right| left.holder.is_some() == right.holder.is_some());
@@ -227,7 +241,7 @@ fn list_bounds(run: &Run) -> Vec<Bound> {
         });
         let delivery = (statuses.iter()).find(|status| status.delivered_limit_w == Some(cap.0));
         let starts_s = [
-            (run.find_cap_deadline_s(row), false),
+            (run.find_limit_deadline_s(row.time_s), false),
             (delivery.map(|status| status.time_s), true),
         ];
         bounds.extend(starts_s.into_iter().filter_map(|(start_s, is_delivered)| {
@@ -267,7 +281,7 @@ pub(super) fn check_circulation(run: &Run, figures: &mut Figures) -> Rule {
             let excess_w = power_w - bound.cap_w - margin_w;
             excess_w > 0.0
                 && excess_w
-                    > compute_ringing_power_w(run, time_s)
+                    > compute_ringing_power_w(run, 0..run.scenario.sites.len(), time_s, None)
                         + run.sum_uninformed_power_w(bound.capped_s, bound.is_delivered, time_s)
         });
         rule.expect_during((time_s, time_s), broken.is_none(), || {

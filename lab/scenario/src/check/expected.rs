@@ -1,8 +1,10 @@
 //! Expected power: the setpoint, clamped to what the connected sites can deliver.
 
+use super::envelopes::Envelopes;
 use super::run::Snapshot;
 use super::topology::{Segment, Topology};
 use crate::{Fault, FaultAction, Scenario, Site};
+use nexbridge_types::zone::Direction;
 
 /// Privacy may reserve this much charge at each end of the range.
 const RESERVE_POINTS: f64 = 1.8;
@@ -10,7 +12,7 @@ const RESERVE_POINTS: f64 = 1.8;
 /// Power in watts, as the range from the required to the possible value.
 ///
 /// The two differ only while the command needs sites that are in their reserve or have a battery
-/// fault, because such sites may deliver but need not.
+/// fault, or more than the sites' static envelopes, because such sites may deliver but need not.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PowerRange {
     pub required_w: f64,
@@ -43,7 +45,7 @@ impl ExpectedPower {
     pub(super) fn new(
         scenario: &Scenario,
         faults: &[Fault],
-        topology: &Topology,
+        (topology, envelopes): (&Topology, Option<&Envelopes>),
         snapshots: &[Snapshot],
     ) -> Self {
         let segment_times = topology.segments.iter().map(|segment| segment.start_s);
@@ -58,7 +60,7 @@ impl ExpectedPower {
             compute_capability(
                 scenario,
                 faults,
-                topology.get_segment(start_s),
+                (topology.get_segment(start_s), envelopes),
                 bracket,
                 start_s,
             )
@@ -126,7 +128,7 @@ fn bound_charge(
 fn compute_capability(
     scenario: &Scenario,
     faults: &[Fault],
-    segment: &Segment,
+    (segment, envelopes): (&Segment, Option<&Envelopes>),
     bracket: &[Snapshot],
     start_s: f64,
 ) -> Capability {
@@ -155,6 +157,10 @@ fn compute_capability(
             capability.charge.required_w -= powers.fold(0.0, f64::max);
         }
     }
+    let guaranteed_w = envelopes.map(|envelopes| {
+        Direction::ALL.map(|direction| envelopes.list_guaranteed_powers_w(direction, start_s))
+    });
+    let mut possible_w = [(); 2].map(|()| vec![0.0; scenario.sites.len()]);
     for (site_index, is_connected) in segment.expand_connected().into_iter().enumerate() {
         let site = &scenario.sites[site_index];
         let (lowest, highest) =
@@ -167,7 +173,7 @@ fn compute_capability(
         let is_pinned_at = |limit: f64| is_dense && levels.clone().all(|level| level == limit);
         let (lowest_w, highest_w) =
             (scenario.get_inverter(site_index)).compute_power_range(&site.nameplate);
-        for (range, limit_w, margin_points, is_exhausted) in [
+        for (direction, (range, limit_w, margin_points, is_exhausted)) in [
             (
                 &mut capability.discharge,
                 highest_w,
@@ -180,14 +186,29 @@ fn compute_capability(
                 100.0 - highest,
                 is_pinned_at(100.0),
             ),
-        ] {
+        ]
+        .into_iter()
+        .enumerate()
+        {
             if is_connected && !is_exhausted {
-                range.possible_w += possible * limit_w;
+                possible_w[direction][site_index] = possible * limit_w;
                 if margin_points > RESERVE_POINTS {
-                    range.required_w += required.min(possible) * limit_w;
+                    let envelope_w = (guaranteed_w.as_ref())
+                        .map_or(f64::INFINITY, |powers_w| powers_w[direction][site_index]);
+                    range.required_w += envelope_w.min(required.min(possible) * limit_w);
                 }
             }
         }
     }
+    [
+        capability.discharge.possible_w,
+        capability.charge.possible_w,
+    ] = Direction::ALL.map(|direction| {
+        let powers_w = &possible_w[direction as usize];
+        envelopes.map_or_else(
+            || powers_w.iter().sum(),
+            |envelopes| envelopes.compute_max_power_w(direction, start_s, powers_w),
+        )
+    });
     capability
 }

@@ -3,6 +3,7 @@
 mod balance;
 mod circulation;
 mod dispatch;
+mod envelopes;
 mod expected;
 mod fault_cost;
 mod figures;
@@ -22,6 +23,7 @@ mod timing;
 mod tolerance;
 mod topology;
 mod tracking;
+mod zones;
 
 pub use fault_cost::FAULT_COST_RULES;
 pub use figures::{BalancePhase, ClearingFigures, Distribution, Figures};
@@ -71,6 +73,7 @@ pub(crate) fn check_run(run: &Run) -> Report {
         dispatch::check_islands(run),
         dispatch::check_limits(run),
         circulation::check_circulation(run, &mut figures),
+        zones::check_zones(run, &mut figures),
         status::check_status(run),
         lies::check_accusations(run),
     ];

@@ -35,12 +35,13 @@ fn list_ramps(run: &Run, time_s: f64) -> Vec<Ramp> {
         return Vec::new();
     };
     let connected = run.topology.get_segment(time_s).expand_connected();
+    let sites = run.list_limited_sites(time_s);
     let ramps = connected
         .into_iter()
         .enumerate()
         .map(|(index, is_connected)| {
             let rating_w = run.scenario.sites[index].nameplate.get_rating().0.max(1) as f64;
-            let limits = run.effective_sites[index].nameplate;
+            let limits = sites[index].nameplate;
             let fraction = f64::from(u8::from(is_connected));
             Ramp {
                 power_w: snapshot.rows[index].power_w,

@@ -1,6 +1,7 @@
 //! A scenario and its traces, indexed for the checkers.
 
 use super::Rule;
+use super::envelopes::Envelopes;
 use super::expected::ExpectedPower;
 use super::lies::list_isolations;
 use super::log_outages::list_log_outages;
@@ -10,6 +11,7 @@ use super::topology::Topology;
 use crate::traces::{BatteryRow, PowerRow};
 use crate::{Fault, Scenario, SetpointRow, Site, Traces};
 use nexbridge_types::Power;
+use nexbridge_types::zone::Direction;
 use std::borrow::Cow;
 use std::ops::Range;
 
@@ -52,6 +54,7 @@ pub(crate) struct Run<'a> {
     /// The sorted periods in which too few gateways have recovered for their log to commit.
     pub(super) log_outages: Vec<Range<f64>>,
     pub expected: ExpectedPower,
+    pub(super) envelopes: Option<Envelopes<'a>>,
     /// The scenario's sites, with the power limits that their inverters really reach.
     pub(super) effective_sites: Vec<Site>,
     pub tolerance: Tolerance,
@@ -120,6 +123,7 @@ impl<'a> Run<'a> {
             }
         }
         let topology = Topology::new(scenario, traces, &faults, &fault_times);
+        let envelopes = Envelopes::new(scenario, traces, &topology);
         Self {
             scenario,
             traces,
@@ -128,7 +132,13 @@ impl<'a> Run<'a> {
             changes: remove_repetitions(&traces.setpoints, duration_s),
             fault_times,
             lie_times,
-            expected: ExpectedPower::new(scenario, &traces.faults, &topology, &snapshots),
+            expected: ExpectedPower::new(
+                scenario,
+                &traces.faults,
+                (&topology, envelopes.as_ref()),
+                &snapshots,
+            ),
+            envelopes,
             tolerance: Tolerance::new(scenario, &snapshots),
             effective_sites: list_effective_sites(scenario),
             is_degraded: is_degraded(scenario),
@@ -152,6 +162,26 @@ impl<'a> Run<'a> {
             .map(|site| site.nameplate.capacity.0 as f64)
             .sum::<f64>()
             / self.capacity_wh
+    }
+
+    /// Returns `effective_sites` with the power limits that their zones guarantee them at `time_s`.
+    pub(super) fn list_limited_sites(&self, time_s: f64) -> Cow<'_, [Site]> {
+        let mut sites = Cow::from(&self.effective_sites);
+        if let Some(envelopes) = &self.envelopes {
+            let [export_w, import_w] = Direction::ALL
+                .map(|direction| envelopes.list_guaranteed_powers_w(direction, time_s));
+            for (index, Site { nameplate, .. }) in sites.to_mut().iter_mut().enumerate() {
+                nameplate.max_discharge = nameplate
+                    .max_discharge
+                    .min(Power(export_w[index] as i64))
+                    .max(Power::ZERO);
+                nameplate.max_charge = nameplate
+                    .max_charge
+                    .min(Power(import_w[index] as i64))
+                    .max(Power::ZERO);
+            }
+        }
+        sites
     }
 
     /// The unclamped command in watts, which is 0 before the first setpoint.
@@ -278,6 +308,15 @@ impl<'a> Run<'a> {
             format!(
                 "limits.csv has {} of the scenario's {limit_count} rows",
                 traces.limits.len()
+            )
+        });
+        let change_count = scenario
+            .zone_limits
+            .partition_point(|row| row.time_s < due_s);
+        rule.expect(traces.zone_limits.len() >= change_count, || {
+            format!(
+                "zone_limits.csv has {} of the scenario's {change_count} rows",
+                traces.zone_limits.len()
             )
         });
         let planned_count = scenario

@@ -73,6 +73,7 @@ pub(super) fn find_excursions(run: &Run, tolerance: &Tolerance) -> Vec<Excursion
     let mut cause_times: Vec<_> = change_times
         .chain(run.fault_times.iter().copied())
         .chain(run.traces.limits.iter().map(|row| row.time_s))
+        .chain(run.traces.zone_limits.iter().map(|row| row.time_s))
         .chain(
             find_derate_onsets(run)
                 .into_iter()

@@ -48,6 +48,15 @@ impl Segment {
             .collect()
     }
 
+    /// By gateway index, whether it is in the component that holds the command.
+    pub fn list_holding_gateways(&self) -> Vec<bool> {
+        (self
+            .gateway_labels
+            .iter()
+            .map(|label| Some(*label) == self.holder))
+        .collect()
+    }
+
     pub fn has_same_membership(&self, other: &Self) -> bool {
         (
             self.holder,

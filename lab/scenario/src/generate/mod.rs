@@ -215,6 +215,8 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Generat
     Ok(Scenario {
         limits: Vec::new(),
         relinks: Vec::new(),
+        zoning: Default::default(),
+        zone_limits: Vec::new(),
         prices: Vec::new(),
         sites: generate_sites(options, &ids, &mut options.create_rng(1))?,
         inverters,

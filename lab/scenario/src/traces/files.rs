@@ -1,7 +1,10 @@
 //! Readers and writers of the files of an output directory.
 
 use super::{GrossPowerRow, LedgerRows, PowerRow, StatusRow, TraceRow, Traces};
-use crate::{Scenario, read_faults, read_limits, write_faults, write_limits};
+use crate::{
+    Scenario, read_faults, read_limits, read_zone_limits, write_faults, write_limits,
+    write_zone_limits,
+};
 use nexbridge_tables::error::{FileError, WithPath};
 use nexbridge_tables::input;
 use nexbridge_tables::table::{read_table, write_table};
@@ -125,6 +128,11 @@ impl Traces {
             batteries: read_rows(directory)?,
             setpoints: read_optional(&directory.join("setpoints.csv"), input::read_setpoints)?,
             limits: read_optional(&directory.join("limits.csv"), read_limits)?,
+            zone_limits: read_optional(&directory.join("zone_limits.csv"), |path| {
+                read_zone_limits(path, &scenario.zoning.zones)
+            })?,
+            zone_power: read_rows(directory)?,
+            zone_deliveries: read_rows(directory)?,
             faults: read_fault_file("faults.csv")?,
             stalls: read_fault_file("stalls.csv")?,
             gateway_links: read_optional(&directory.join("gateway_links.csv"), read_gateway_links)?,
@@ -172,6 +180,9 @@ impl Traces {
     pub fn save_without_battery_traces(&self, directory: &Path) -> Result<(), FileError> {
         input::write_setpoints(&directory.join("setpoints.csv"), &self.setpoints)?;
         write_limits(&directory.join("limits.csv"), &self.limits)?;
+        write_zone_limits(&directory.join("zone_limits.csv"), &self.zone_limits)?;
+        write_rows(directory, &self.zone_power)?;
+        write_rows(directory, &self.zone_deliveries)?;
         write_faults(&directory.join("faults.csv"), &self.faults)?;
         write_faults(&directory.join("stalls.csv"), &self.stalls)?;
         write_gateway_links(&directory.join("gateway_links.csv"), &self.gateway_links)?;

@@ -10,10 +10,10 @@ pub use nexbridge_settlement::rows::{
 };
 pub use rows::{
     BatteryRow, ExclusionKind, ExclusionRow, GrossPowerRow, OffsetRow, OpeningRow, PowerRow,
-    ResourceRow, RunFigures, StatusRow, TraceRow,
+    ResourceRow, RunFigures, StatusRow, TraceRow, ZoneDeliveryRow, ZonePowerRow,
 };
 
-use crate::{Fault, LimitRow, SetpointRow};
+use crate::{Fault, LimitChange, LimitRow, SetpointRow};
 use nexbridge_types::NodeId;
 
 /// What the checkers take. An empty list means that the run produced no such evidence.
@@ -27,6 +27,12 @@ pub struct Traces {
     pub setpoints: Vec<SetpointRow>,
     /// The changes of the cap at their real times, sorted.
     pub limits: Vec<LimitRow>,
+    /// The same for the zones' limits.
+    pub zone_limits: Vec<LimitChange>,
+    /// Those of each zone are sorted by time.
+    pub zone_power: Vec<ZonePowerRow>,
+    /// Sorted by time.
+    pub zone_deliveries: Vec<ZoneDeliveryRow>,
     /// Faults with their real times.
     pub faults: Vec<Fault>,
     /// The periods in which the runner found a host stalled, as pauses of its sites.

@@ -2,6 +2,7 @@
 
 use nexbridge_settlement::rows::{HeaderRow, RecordRow, SaveRow, StatementRow};
 use nexbridge_types::NodeId;
+use nexbridge_types::zone::{Direction, ZoneId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,17 @@ impl PowerRow {
 trace_row! { "gross_power.csv",
     /// The sum of the magnitudes of the powers in each [`PowerRow`].
     GrossPowerRow { time_s: f64, gross_power_w: f64, }
+}
+
+trace_row! { "zone_power.csv",
+    /// Optional: the extremes of a zone's net power over the samples from `time_s` to `end_s`. `zone_id` counts the rows
+    /// of `zones.csv` from 0.
+    ZonePowerRow { time_s: f64, end_s: f64, zone_id: ZoneId, min_power_w: f64, max_power_w: f64, }
+}
+
+trace_row! { "zone_deliveries.csv",
+    /// Optional: when a gateway first called an operator's limit delivered.
+    ZoneDeliveryRow { time_s: f64, zone_id: ZoneId, direction: Direction, limit_w: i64, }
 }
 
 trace_row! { "batteries.csv",

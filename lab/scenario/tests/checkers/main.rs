@@ -9,6 +9,7 @@ mod ideal_fleet;
 mod ideal_ledgers;
 mod settlement;
 mod tracking;
+mod zones;
 
 use ideal_fleet::{IdealFleet, build_fault};
 use nexbridge_scenario::{FaultAction, Report, Traces, Verdict, check_promises, write_report};

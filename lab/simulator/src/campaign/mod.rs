@@ -6,6 +6,7 @@ mod limits;
 mod outages;
 mod relinks;
 mod settlement;
+mod zones;
 
 use crate::commands::{check_history, generate_plan, record_history};
 use crate::{Simulation, SimulationOptions};
@@ -16,7 +17,7 @@ use nexbridge_scenario::{
     generate_inverters,
 };
 use nexbridge_types::manifest::Finish;
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
@@ -42,6 +43,9 @@ pub enum Campaign {
     Limits,
     /// The seeds of `General` with revisions that move links.
     Relinks,
+    /// The seeds of `General` with nested zones whose limits change, and the inverters of `Limits`. Some have a cap too,
+    /// and some `finish = "diffuse"`.
+    Zones,
     /// Faults during clearings, lost disks and changing prices, judged on P3 and P4. Dispatch has no
     /// calm to meet its deadlines in.
     Settlement,
@@ -67,6 +71,7 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
         | Campaign::Inverters
         | Campaign::Timers
         | Campaign::Relinks
+        | Campaign::Zones
         | Campaign::Limits => {
             let site_counts = match campaign {
                 Campaign::Large => fleet::LARGE_SITE_COUNTS,
@@ -120,6 +125,17 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
         use Campaign::*;
         limits::add_limits(&mut scenario, rng);
         campaign = fleet::choose_item(&[General, General, Inverters, Timers], rng);
+    }
+    if campaign == Campaign::Zones {
+        use Campaign::*;
+        zones::add_zones(&mut scenario, rng);
+        if rng.random_bool(0.15) {
+            limits::add_limits(&mut scenario, rng);
+        }
+        campaign = fleet::choose_item(
+            &[General, General, Diffuse, Inverters, Inverters, Timers],
+            rng,
+        );
     }
     if matches!(campaign, Campaign::Inverters | Campaign::Timers) {
         use InverterPopulation::*;

@@ -80,6 +80,7 @@ impl Simulation<'_> {
                 *row.gross_power_w.get_or_insert(0.0) += sample.gross_power.0 as f64;
             }
         }
+        self.record_zone_powers();
         if !self.options.is_tracing {
             return;
         }
@@ -105,6 +106,7 @@ impl Simulation<'_> {
         }
         let statuses = self.fetch_statuses();
         for status in &statuses {
+            self.record_zone_deliveries(time_s, status);
             record_exclusions(&mut self.traces.exclusions, time_s, status);
             self.has_lie_alarm |= status.alarms.iter().any(|alarm| {
                 (Suspicion::VARIANTS.iter()).any(|suspicion| alarm.message == suspicion.to_string())

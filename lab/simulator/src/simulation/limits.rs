@@ -1,23 +1,33 @@
-//! The operator's changes of the cap on circulating power. Like a user of `nexbridge limit`, it repeats each one until
+//! The operator's changes of the limits. Like a user of `nexbridge limit`, it repeats each one until
 //! the gateways have confirmed it.
 
 use super::Simulation;
 use crate::host::requests::ProcessState;
 use nexbridge_api::{LimitId, LimitRequest};
 use nexbridge_client::LimitSigner;
-use nexbridge_scenario::LimitRow;
+use nexbridge_scenario::LimitChange;
 use nexbridge_types::NodeId;
+use nexbridge_types::limit::LimitKind;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const RETRY_PERIOD: Duration = Duration::from_millis(250);
 
+/// Those of one kind of limit.
 #[derive(Default)]
-pub struct LimitChanges {
+struct Orders {
     unconfirmed: Option<LimitRequest>,
     newest_id: Option<LimitId>,
     /// The limits whose release is not confirmed.
     replaced_ids: Vec<LimitId>,
+}
+
+#[derive(Default)]
+pub struct LimitChanges {
+    orders: BTreeMap<LimitKind, Orders>,
     is_retry_scheduled: bool,
+    /// The zones' limits that the traces list as delivered.
+    pub delivered_ids: BTreeSet<[u8; 16]>,
 }
 
 impl Simulation<'_> {
@@ -28,10 +38,10 @@ impl Simulation<'_> {
         }
     }
 
-    pub(super) fn change_limit(&mut self, row: LimitRow) {
+    pub(super) fn change_limit(&mut self, row: LimitChange) {
         let (signer, nonce) = (self.build_limit_signer(), row.time_s.to_bits());
         let (id, request) = (row.to_limit().map(|limit| signer.sign_limit(limit, nonce))).unzip();
-        let changes = &mut self.limit_changes;
+        let changes = self.limit_changes.orders.entry(row.kind).or_default();
         (changes.replaced_ids).extend(std::mem::replace(&mut changes.newest_id, id));
         changes.unconfirmed = request;
         self.submit_limit_orders();
@@ -42,24 +52,26 @@ impl Simulation<'_> {
         self.submit_limit_orders();
     }
 
+    /// Returns whether all of `orders` are confirmed.
+    fn submit_orders(&mut self, orders: &mut Orders) -> bool {
+        (orders.unconfirmed).take_if(|request| self.post_limit_order("v1/limits", request));
+        if orders.unconfirmed.is_some() {
+            return false;
+        }
+        let releases = (self.build_limit_signer()).sign_releases(&orders.replaced_ids);
+        if (releases.iter()).all(|request| self.post_limit_order("v1/limits/release", request)) {
+            orders.replaced_ids.clear();
+        }
+        orders.replaced_ids.is_empty()
+    }
+
     fn submit_limit_orders(&mut self) {
-        if let Some(request) = self.limit_changes.unconfirmed.clone()
-            && self.post_limit_order("v1/limits", &request)
-        {
-            self.limit_changes.unconfirmed = None;
+        let (mut orders, mut is_confirmed) = (std::mem::take(&mut self.limit_changes.orders), true);
+        for orders in orders.values_mut() {
+            is_confirmed &= self.submit_orders(orders);
         }
-        if self.limit_changes.unconfirmed.is_none() {
-            let releases =
-                (self.build_limit_signer()).sign_releases(&self.limit_changes.replaced_ids);
-            if (releases.iter()).all(|request| self.post_limit_order("v1/limits/release", request))
-            {
-                self.limit_changes.replaced_ids.clear();
-            }
-        }
-        let changes = &mut self.limit_changes;
-        if (changes.unconfirmed.is_some() || !changes.replaced_ids.is_empty())
-            && !std::mem::replace(&mut changes.is_retry_scheduled, true)
-        {
+        self.limit_changes.orders = orders;
+        if !is_confirmed && !std::mem::replace(&mut self.limit_changes.is_retry_scheduled, true) {
             let time = self.now + RETRY_PERIOD;
             let index = self.actions.partition_point(|(other, _)| *other <= time);
             (self.actions).insert(index, (time, crate::schedule::Action::RetryLimitOrders));

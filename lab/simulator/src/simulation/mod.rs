@@ -5,6 +5,7 @@ mod evidence;
 mod limits;
 mod mean_use;
 pub(crate) mod revisions;
+mod zone_traces;
 
 pub use mean_use::MeanUse;
 
@@ -136,7 +137,7 @@ impl<'a> Simulation<'a> {
                 epoch_period_ms: settings.epoch_period_ms,
                 ..FleetSettings::new(WALL_ORIGIN)
             },
-            zoning: Default::default(),
+            zoning: scenario.zoning.clone(),
             key_seed: Some(rng.random()),
         };
         let mut host_indexes = 0..;
@@ -185,6 +186,13 @@ impl<'a> Simulation<'a> {
             .map(|index| {
                 let mut batteries = BatteryBank::new(models.by_ref().take(shard_length).collect());
                 batteries.start_sampling(time_base.origin);
+                let sites = scenario
+                    .sites
+                    .iter()
+                    .skip(index * shard_length)
+                    .take(shard_length);
+                let zone_ids = sites.map(|site| scenario.zoning.site_zones.get(&site.id).copied());
+                batteries.start_zone_sampling(time_base.origin, zone_ids.collect());
                 Shard::new(
                     index,
                     hosts.by_ref().take(shard_length).collect(),
@@ -195,6 +203,7 @@ impl<'a> Simulation<'a> {
         let mut traces = Traces {
             setpoints: scenario.build_setpoint_schedule(),
             limits: scenario.limits.clone(),
+            zone_limits: scenario.zone_limits.clone(),
             faults: scenario.faults.clone(),
             gateway_links: (world.manifest.links.iter())
                 .filter(|(a, b)| !a.is_gateway() && b.is_gateway())
@@ -230,7 +239,7 @@ impl<'a> Simulation<'a> {
             audit: Audit::default(),
             traces,
         };
-        if !scenario.limits.is_empty() {
+        if !scenario.list_limit_changes().is_empty() {
             simulation.enable_command_services();
         }
         if !scenario.relinks.is_empty() {

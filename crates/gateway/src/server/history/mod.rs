@@ -12,9 +12,11 @@ pub(super) mod routes;
 mod schema;
 mod scores;
 mod service;
+mod zones;
 
 pub(super) use exchange::{Envelope, RefillExchange};
 pub(super) use service::RefillService;
+pub(super) use zones::ZoneSampler;
 
 use anyhow::{Context, Result};
 use database::open_database;
@@ -25,7 +27,7 @@ use nexbridge_api::{
 use repair::{RepairState, is_caused_by_corruption, repair_history};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, params};
-use schema::{COMMANDS, EVENTS, HOUR_MS, POWER, SCORES, TABLES, Table};
+use schema::{COMMANDS, EVENTS, HOUR_MS, POWER, SCORES, TABLES, Table, ZONES};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -60,6 +62,7 @@ pub(super) enum Record {
     Status(Box<Status>),
     Command(CommandRecord),
     Event(Event),
+    Zones(Vec<zones::ZoneRecord>),
     /// For `RefillExchange`. It is not stored.
     RefillMessage(Envelope),
 }
@@ -175,6 +178,7 @@ fn insert_records(
             }
             Record::Command(command) => insert_command(&transaction, command)?,
             Record::Event(event) => insert_event(&transaction, event)?,
+            Record::Zones(records) => zones::insert_zones(&transaction, records)?,
             Record::RefillMessage(_) => {}
         }
     }
@@ -444,6 +448,7 @@ impl HistoryReader {
                 "sequence,kind,power_w,operator_key,source,outcome",
             ),
             HistoryTable::Events => (EVENTS, "events", "kind,message,site_ids"),
+            HistoryTable::Zones => (ZONES, "zones", "zone,power_w,export_limit_w,import_limit_w"),
             HistoryTable::Scores => (
                 SCORES,
                 "hourly_scores",

@@ -25,9 +25,13 @@ pub(super) const COMMANDS: Table = Table {
     name: "commands",
     columns: "time_ms, sequence, kind, power_w, operator_key, source, outcome",
 };
-pub(super) const TABLES: [Table; 4] = [POWER, SCORES, EVENTS, COMMANDS];
+pub(super) const ZONES: Table = Table {
+    name: "zones",
+    columns: "time_ms, zone, power_w, export_limit_w, import_limit_w",
+};
+pub(super) const TABLES: [Table; 5] = [POWER, SCORES, EVENTS, COMMANDS, ZONES];
 /// `SCORES` follows from `POWER`.
-pub(super) const REFILLED_TABLES: [Table; 3] = [POWER, EVENTS, COMMANDS];
+pub(super) const REFILLED_TABLES: [Table; 4] = [POWER, EVENTS, COMMANDS, ZONES];
 
 /// Every table of `TABLES` has an indexed `time_ms` and a rowid, which orders the rows of one millisecond.
 pub(super) const SCHEMA: &str = "
@@ -48,6 +52,9 @@ pub(super) const SCHEMA: &str = "
         time_ms INTEGER NOT NULL, sequence INTEGER NOT NULL, kind TEXT NOT NULL, power_w INTEGER,
         operator_key BLOB NOT NULL, source TEXT NOT NULL, outcome TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS commands_by_time ON commands (time_ms);
+    CREATE TABLE IF NOT EXISTS zones (
+        time_ms INTEGER NOT NULL, zone TEXT NOT NULL, power_w INTEGER, export_limit_w INTEGER, import_limit_w INTEGER);
+    CREATE INDEX IF NOT EXISTS zones_by_time ON zones (time_ms);
     CREATE TABLE IF NOT EXISTS scored_gap (end_ms INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS gaps (
         table_name TEXT NOT NULL, start_ms INTEGER NOT NULL, end_ms INTEGER NOT NULL,

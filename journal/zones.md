@@ -1,0 +1,57 @@
+# Zones and their envelopes
+
+## Problem
+
+At a command of 0 MW, ten fuller sites sent their full 10 MW to ten emptier ones, over a cable of which the product knew nothing. A limit must hold
+whichever sites are lost, for thousands of nested zones among 100,000 sites. A site holds only its own excerpt of the manifest, and no epoch may grow.
+[The manual](../docs/zones.md) has the rules.
+
+## Who splits a limit
+
+All rejected options were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| A summed curve per zone, cleared against its limit | It uses a limit best, also when sites oppose each other. But it takes seven lanes per zone in every epoch, and a lost site's counterflow overloads its zone |
+| The cap's shares, from a topic per zone | Three zones per epoch: 2,000 zones take 11 minutes, and a site that misses one announcement has nothing for a window |
+| Static envelopes in the manifest | No protocol. But each new site changes every entry of its zones, and absent sites' shares are lost: 80% of a limit with a fifth out |
+| An envelope per site from the gateway | 400 kB to flood at 100,000 sites, or a routed message to each |
+| **A signed plan with two factors per zone and the excluded sites** | About 12 bytes per zone, and only the difference floods. Sites need neither the tree nor the operator's limits |
+
+A factor is the product of `min(1, limit / supply)` along the path. It reaches the tree's maximum flow, and never falls when a site leaves, so the envelopes
+of the whole fleet are a floor that the checker can demand. Envelopes follow ratings and not offers, since an offer depends on the charge level.
+
+## When an envelope may grow
+
+| Option | Verdict |
+|---|---|
+| The least over a window of plans, at each site | Stateless, but a site that restarts has nothing for a window, and the window must suit the slowest inverter of the fleet |
+| A lane that counts the sites within the newest plan | One absent site defeats it, and a large fleet always has one |
+| **Every gateway tracks a bound per site, and lowers it after the lease and the site's own stop time** | The census already had that time. The same bounds decide `delivered` |
+
+The set of excluded sites changes only between two transitions. Otherwise one returning site every few seconds would restart the timeout of all others.
+
+A gateway that has missed rounds may hold an old plan, while sites that it cannot reach use raised envelopes. Waiting out their stop time after every such
+gap would miss P1's deadline, and storing the plan fails with the disk. So envelopes exceed the floor only under a round with most sites, and a gateway with most sites
+therefore hears of it. One with fewer waits. That is the one case in which zones idle a fleet that holds the command.
+
+## Islands
+
+Only a site with a zone needs a gateway's lease. But in an island the others would then balance against sites that deliver nothing, until the next offers.
+With one rule for all sites, a lease without the majority is zero everywhere, and a site that is given a zone while it is cut off needs no news.
+
+## The zones' powers
+
+| Option | Verdict |
+|---|---|
+| A masked vector over all zones, as a service of its own | Simultaneous figures, for a second gather with its own masks and faults. Not built |
+| Disjoint groups, whose sums the gateway adds up | A parent would add powers of different times, and could show more than its limit |
+| **Five zones per topic epoch, each with all of its sites** | It reuses the gather, and each figure is of one instant. It is slow for thousands of zones |
+
+## What failed on the way
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Limits of 0 W were exceeded by 3 to 3,700 W in 11 of 100 seeds | A field inverter's offset is known only to about 0.05% of its rating | Sites reserve half of a reading's noise, so that small limits hold. The rule accepts 0.1% of the ratings for a lower one |
+| A limit stayed `partial` on a fleet that had just been given zones | The census had listed the sites before the revision could have reached them, and nothing caused another | A later round that counts as many sites confirms the list |
+| A restarted gateway with a quarter of the sites idled them for 50 s | It assumed the longest stop time for the sites that it had never listed | It uses the timeouts that it has stored |
