@@ -274,6 +274,14 @@ impl DeviceDescription {
         self
     }
 
+    #[must_use]
+    pub fn with_exchanged_energy(mut self, is_exchanged: bool) -> Self {
+        if is_exchanged {
+            std::mem::swap(&mut self.discharged_energy, &mut self.charged_energy);
+        }
+        self
+    }
+
     pub(crate) fn get_timer_tolerance(&self) -> TimerTolerance {
         self.timer_tolerance.unwrap_or(TimerTolerance::SUNSPEC)
     }

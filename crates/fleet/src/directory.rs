@@ -26,6 +26,11 @@ impl FleetDirectory {
         self.root.join("authority.key")
     }
 
+    /// The adjustments that the treasurer has approved.
+    pub fn get_approvals_path(&self) -> PathBuf {
+        self.root.join("adjustments")
+    }
+
     pub fn get_operator_key_path(&self) -> PathBuf {
         self.root.join("operator.key")
     }

@@ -7,7 +7,8 @@ use crate::receipts::OpenedEntry;
 use crate::rows::{IntervalRow, SavedAmounts, serialize_as_nanos, serialize_as_wh};
 use crate::selection::{Selection, format_start_time};
 use nexbridge_settlement::{
-    Amount, BlindingSeed, Counterparty, Interval, Period, Record, Sequence, encode,
+    AdjustedInterval, AdjustmentCause, Amount, BlindingSeed, Counterparty, History, Interval,
+    Period, Record, Sequence, encode,
 };
 use nexbridge_types::NodeId;
 use serde::de::DeserializeOwned;
@@ -66,7 +67,7 @@ pub fn build_month_rows(identity: Identity, saved: SavedAmounts) -> Vec<MonthRow
 }
 
 /// A receipt's records belong to its last interval, so the earlier ones carry their positions. The
-/// record of a migration counts with the first interval after it.
+/// record of a migration counts with the first interval after it, and an adjustment with the last of its receipt.
 pub fn build_interval_rows(
     identity: Identity,
     entries: &[OpenedEntry],
@@ -79,13 +80,17 @@ pub fn build_interval_rows(
         if entry.is_opening() {
             migrated_mwh = recorded_mwh;
         }
+        let adjusted_mwh: i64 = (entry.list_adjustments().iter())
+            .map(|found| found.amount.energy_mwh)
+            .sum();
         let mut carried_mwh = 0;
         for (header, position) in entry.list_positions() {
             let mut row = IntervalRow {
                 site_id: identity.site,
                 interval: header.interval,
                 start_time: format_start_time(identity.schedule, header.interval),
-                metered_mwh: position.metered_mwh,
+                metered_mwh: position.metered_mwh
+                    + adjusted_mwh * i64::from(header.interval == entry.interval),
                 fair_share_mwh: position.fair_share_mwh,
                 saved_mwh: std::mem::take(&mut migrated_mwh),
                 pending_mwh: 0,
@@ -105,7 +110,7 @@ pub fn build_interval_rows(
     rows
 }
 
-/// Everything from which an owner recomputes one interval of the bill.
+/// Everything from which an owner recomputes one interval, after its adjustments.
 #[derive(Debug, Serialize)]
 pub struct PositionRow {
     pub site_id: NodeId,
@@ -122,36 +127,99 @@ pub struct PositionRow {
     pub energy_mwh: i64,
     pub money_picos: i128,
     pub is_saved: bool,
+    pub is_estimated: bool,
+    /// The energy before the adjustments.
+    pub filed_discharged_wh: i64,
+    pub filed_charged_wh: i64,
+    /// The evidence, which a receipt of an earlier release lacks.
+    pub discharge_register_wh: Option<i64>,
+    pub charge_register_wh: Option<i64>,
+    pub integrated_discharged_wh: Option<i64>,
+    pub integrated_charged_wh: Option<i64>,
+    pub level_decrease_wh: Option<i32>,
 }
 
 pub fn build_position_rows(
     identity: Identity,
-    entries: &[OpenedEntry],
+    history: &History,
     intervals: &RangeInclusive<Interval>,
 ) -> Vec<PositionRow> {
-    let mut rows = Vec::new();
-    for entry in entries {
-        let positions = entry.list_positions().into_iter();
-        for ((header, position), metered) in positions.zip(&entry.statement.metered) {
-            rows.push(PositionRow {
-                site_id: identity.site,
-                interval: header.interval,
-                start_time: format_start_time(identity.schedule, header.interval),
-                period: header.period,
-                weight_kwh: entry.statement.weight_kwh,
-                discharged_wh: metered.discharged_wh,
-                charged_wh: metered.charged_wh,
-                share_index: header.share_index,
-                throughput_index: header.throughput_index,
-                price_per_kwh: format_price(header.energy_price),
-                throughput_price_per_kwh: format_price(header.throughput_price),
-                energy_mwh: position.amount.energy_mwh,
-                money_picos: position.amount.money_picos,
-                is_saved: entry.is_saved(),
-            });
+    let build_row = |adjusted: &AdjustedInterval| {
+        let (header, energy, evidence) =
+            (adjusted.header, adjusted.sum_energy(), adjusted.evidence);
+        let (amount, integrated) = (
+            adjusted.compute_position().amount,
+            adjusted.sum_integrated_energy(),
+        );
+        PositionRow {
+            site_id: identity.site,
+            interval: header.interval,
+            start_time: format_start_time(identity.schedule, header.interval),
+            period: header.period,
+            weight_kwh: adjusted.weight_kwh,
+            discharged_wh: energy.discharged_wh,
+            charged_wh: energy.charged_wh,
+            share_index: header.share_index,
+            throughput_index: header.throughput_index,
+            price_per_kwh: format_price(header.energy_price),
+            throughput_price_per_kwh: format_price(header.throughput_price),
+            energy_mwh: amount.energy_mwh,
+            money_picos: amount.money_picos,
+            is_saved: adjusted.is_saved,
+            is_estimated: adjusted.is_estimated(),
+            filed_discharged_wh: adjusted.filed.discharged_wh,
+            filed_charged_wh: adjusted.filed.charged_wh,
+            discharge_register_wh: evidence.map(|found| found.registers[0].value_wh),
+            charge_register_wh: evidence.map(|found| found.registers[1].value_wh),
+            integrated_discharged_wh: integrated.map(|found| found.discharged_wh),
+            integrated_charged_wh: integrated.map(|found| found.charged_wh),
+            level_decrease_wh: evidence.map(|found| found.level_decrease_wh),
         }
+    };
+    history
+        .iterate_intervals(intervals.clone())
+        .map(build_row)
+        .collect()
+}
+
+/// What one adjustment has changed in one interval.
+#[derive(Debug, Serialize)]
+pub struct AdjustmentRow {
+    pub site_id: NodeId,
+    pub interval: Interval,
+    pub start_time: String,
+    pub cause: AdjustmentCause,
+    /// The receipt that holds the adjustment, and the interval in which that is billed.
+    pub sequence: Sequence,
+    pub filing_interval: Interval,
+    pub discharged_wh: i64,
+    pub charged_wh: i64,
+    pub money_picos: i128,
+}
+
+/// Returns the rows of which either interval is among `intervals`.
+pub fn build_adjustment_rows(
+    identity: Identity,
+    history: &History,
+    intervals: &RangeInclusive<Interval>,
+) -> Vec<AdjustmentRow> {
+    let mut rows = Vec::new();
+    for adjusted in history.iterate_intervals(..=*intervals.end()) {
+        rows.extend(adjusted.parts.iter().map(|part| AdjustmentRow {
+            site_id: identity.site,
+            interval: adjusted.header.interval,
+            start_time: format_start_time(identity.schedule, adjusted.header.interval),
+            cause: part.cause,
+            sequence: part.sequence,
+            filing_interval: part.filing_interval,
+            discharged_wh: part.energy.discharged_wh,
+            charged_wh: part.energy.charged_wh,
+            money_picos: adjusted.compute_part_amount(part).money_picos,
+        }));
     }
-    rows.retain(|row| intervals.contains(&row.interval));
+    rows.retain(|row| {
+        intervals.contains(&row.interval) || intervals.contains(&row.filing_interval)
+    });
     rows
 }
 

@@ -1,16 +1,21 @@
 //! The public keys that an auditor trusts: those of a manifest.
 
 use nexbridge_fleet::update::ManifestUpdate;
-use nexbridge_settlement::{Certified, FleetId, GatewayKeys, Header, Interval, Schedule};
+use nexbridge_settlement::{
+    Adjustment, Certified, FleetId, GatewayKeys, Header, Interval, Limits, Schedule,
+};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
-use nexbridge_types::{FleetParameters, Manifest, Member, NodeId, NodeManifest, Signed};
+use nexbridge_types::{FleetParameters, Manifest, Member, Nameplate, NodeId, NodeManifest, Signed};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 pub struct FleetKeys {
     pub fleet_id: FleetId,
     pub schedule: Schedule,
+    pub(crate) authority_key: SignerKey,
+    /// The highest ratings that each member has had.
+    nameplates: BTreeMap<NodeId, Nameplate>,
     /// Every key that each site and gateway has had.
     pub keys: BTreeMap<NodeId, Vec<SignerKey>>,
     pub(crate) removed_sites: BTreeSet<NodeId>,
@@ -32,6 +37,16 @@ fn compute_membership_intervals(manifest: &Manifest, member: &Member) -> RangeIn
     let removal_interval = last_entry.and_then(|former| find_interval(former.last_revision + 1));
     find_interval(member.get_first_revision()).unwrap_or(0)
         ..=removal_interval.map_or(Interval::MAX, |interval| interval.saturating_sub(1))
+}
+
+fn raise_nameplate(nameplates: &mut BTreeMap<NodeId, Nameplate>, member: &Member) {
+    let (known, peak) = (
+        nameplates.entry(member.id).or_default(),
+        member.compute_peak_nameplate(),
+    );
+    known.capacity = known.capacity.max(peak.capacity);
+    known.max_charge = known.max_charge.max(peak.max_charge);
+    known.max_discharge = known.max_discharge.max(peak.max_discharge);
 }
 
 impl FleetKeys {
@@ -69,6 +84,7 @@ impl FleetKeys {
             if !keys.contains(&member.keys.signing) {
                 keys.push(member.keys.signing);
             }
+            raise_nameplate(&mut self.nameplates, member);
         }
         let gateway_keys = GatewayKeys::new(&update.parameters);
         if !gateway_keys.0.is_empty() && !self.gateway_history.contains(&gateway_keys) {
@@ -77,13 +93,16 @@ impl FleetKeys {
     }
 
     fn new<'a>(parameters: &FleetParameters, members: impl Iterator<Item = &'a Member>) -> Self {
-        let mut keys = BTreeMap::<_, Vec<_>>::new();
+        let (mut keys, mut nameplates) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for member in members {
+            raise_nameplate(&mut nameplates, member);
             keys.entry(member.id).or_default().push(member.keys.signing);
         }
         Self {
             fleet_id: parameters.fleet_id,
             schedule: Schedule::new(parameters),
+            authority_key: parameters.authority_key,
+            nameplates,
             keys,
             removed_sites: BTreeSet::new(),
             forcibly_removed_sites: BTreeSet::new(),
@@ -100,6 +119,12 @@ impl FleetKeys {
     ) -> bool {
         (self.membership_intervals.get(&site))
             .is_some_and(|own| own.start() > intervals.end() || own.end() < intervals.start())
+    }
+
+    pub(crate) fn is_within_rating(&self, site: NodeId, adjustment: &Adjustment) -> bool {
+        (self.nameplates.get(&site)).is_some_and(|nameplate| {
+            adjustment.is_within_rating(self.schedule, Limits::new(nameplate))
+        })
     }
 
     pub fn get_keys(&self, id: NodeId) -> &[SignerKey] {

@@ -6,9 +6,11 @@
 //! | `database`, `backup` | The file, its writer and its reader |
 //! | `service`, `saved_trace` | Runs the settlement state machine in a site's process |
 //! | `bill`, `export`, `verify` | An owner's and an auditor's view |
+//! | `adjustment` | Requests and approvals, and the intervals that later receipts have corrected |
 //! | `member_statement`, `supplement`, `close` | A member's signed month, and the treasurer's netting of them |
 //! | `v1` | Reads what release 0.1.0 stored |
 
+pub mod adjustment;
 mod backup;
 pub mod bill;
 pub mod close;

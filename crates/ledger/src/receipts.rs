@@ -1,6 +1,8 @@
 //! A ledger's entries with their statements decrypted.
 
-use nexbridge_settlement::{Amount, Entry, Header, Interval, Opening, Position, Record, Statement};
+use nexbridge_settlement::{
+    Adjustment, Amount, Entry, Header, Interval, Opening, Position, Record, Statement,
+};
 
 /// The interval of an entry's clearing, or the site's first for its opening receipt. `None` while the
 /// opening receipt is pending, because the gateways choose that interval.
@@ -35,10 +37,8 @@ impl OpenedEntry {
         self.entry.get_sequence() == 0
     }
 
-    /// Whether the energy of `interval`, which must be one of this receipt, is partly an estimate.
-    pub fn is_estimated(&self, interval: Interval) -> bool {
-        let index = interval - self.entry.receipt.value.intervals.start;
-        self.statement.is_estimated(index as usize)
+    pub fn list_adjustments(&self) -> Vec<Adjustment> {
+        self.entry.list_adjustments(&self.statement)
     }
 
     pub fn list_positions(&self) -> Vec<(Header, Position)> {

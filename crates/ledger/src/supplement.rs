@@ -5,8 +5,8 @@ use crate::error::LedgerError;
 use crate::receipts::OpenedEntry;
 use crate::v1::{LinkEnd, MigrationState, MonthlyStatement};
 use nexbridge_settlement::{
-    Acknowledgement, Certified, ChainStart, Header, Interval, LinkRecord, Opening, Period,
-    Registers, merge_weight_ranges,
+    Acknowledgement, ApprovalChain, Certified, ChainStart, Header, Interval, LinkRecord, Opening,
+    Period, Registers, merge_weight_ranges,
 };
 use nexbridge_types::{FleetTime, Signed};
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,9 @@ pub struct Supplement {
     pub weights_kwh: BTreeMap<Period, [u32; 2]>,
     /// That of the newest receipt of each period. A later period's does not cover an earlier one's.
     pub chain_starts: BTreeMap<Period, ChainStart>,
+    /// Of the periods with an approved adjustment. Release 0.3.0 wrote none, and its signatures cover no byte for it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub approvals: BTreeMap<Period, ApprovalChain>,
 }
 
 /// How finely a statement divides the energy that the site has not filed.
@@ -118,6 +121,7 @@ impl Supplement {
             link_records: list_newest_link_records(entries),
             weights_kwh: list_weight_ranges(entries),
             chain_starts: entries.iter().filter_map(find_chain_start).collect(),
+            approvals: entries.iter().filter_map(find_approvals).collect(),
         })
     }
 }
@@ -144,7 +148,7 @@ fn build_ledger_end(
     let is_final = saved.receipt.value.is_final;
     let mut unfiled = Vec::<UnfiledSpan>::new();
     for reading in (tail.readings.iter())
-        .filter(|reading| !is_final && reading.metered != Registers::default())
+        .filter(|reading| !is_final && reading.sum_energy() != Registers::default())
     {
         let is_mergeable = |span: &mut UnfiledSpan| {
             detail == UnfiledDetail::Total
@@ -157,7 +161,8 @@ fn build_ledger_end(
                 .map_or(reading.interval, |span| *span.intervals.start())
                 ..=reading.interval,
             end_time: reading.end.time,
-            metered: earlier.map_or(reading.metered, |span| span.metered + reading.metered),
+            metered: earlier.map_or(Registers::default(), |span| span.metered)
+                + reading.sum_energy(),
         });
     }
     Some(LedgerEnd {
@@ -187,6 +192,11 @@ fn find_chain_start(opened: &OpenedEntry) -> Option<(Period, ChainStart)> {
         opened.entry.headers.first()?.value.period,
         opened.statement.chain_start?,
     ))
+}
+
+fn find_approvals(opened: &OpenedEntry) -> Option<(Period, ApprovalChain)> {
+    let chain = Some(opened.statement.approvals).filter(|chain| !chain.is_empty())?;
+    Some((opened.entry.acknowledgement.as_ref()?.value.period, chain))
 }
 
 fn list_weight_ranges(entries: &[OpenedEntry]) -> BTreeMap<Period, [u32; 2]> {

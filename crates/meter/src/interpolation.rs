@@ -1,14 +1,15 @@
 //! Estimates the registers between two readings, so that an interval can end there.
 
+use super::Limits;
 use super::estimate::MS_PER_HOUR;
-use super::{Limits, read_registers};
+use super::meter::read_registers;
 use nexbridge_types::{BatteryReading, Energy};
 
 /// A host that stalls for longer has let the revert timer expire, or has lost its battery.
 const MAX_STALL_MS: u64 = 6_000;
 
-/// Returns the reading at `elapsed_ms` into the `gap_ms` from `first` to `second`. The power is taken to make one step, at
-/// the time that yields the registers' increase, as at a new setpoint or at the expiry of the revert timer.
+/// Returns the reading at `elapsed_ms` into the `gap_ms` from `first` to `second`. The power of each direction is taken to make one
+/// step, at the time that yields its register's increase, as at a new setpoint or at the expiry of the revert timer.
 ///
 /// Returns `None` unless the registers have counted on as usual. The same applies to a gap in which the battery was
 /// unobserved for so long, and has moved so much energy, that the power may have taken any course.
@@ -19,8 +20,7 @@ pub fn interpolate_reading(
     limits: Limits,
 ) -> Option<BatteryReading> {
     let (start, end) = (read_registers(first), read_registers(second));
-    let increase = end - start;
-    let increases_wh = [increase.discharged_wh, increase.charged_wh];
+    let increases_wh = (end - start).to_array();
     let is_continuous = first.meter_id == second.meter_id
         && start != Default::default()
         && increases_wh
@@ -31,31 +31,42 @@ pub fn interpolate_reading(
     if !is_continuous || !is_observed {
         return None;
     }
-    let [first_w, second_w] = [first, second].map(|reading| reading.power.0 as f64);
-    let [elapsed_ms, gap_ms] = [elapsed_ms, gap_ms].map(|time_ms| time_ms as f64);
-    let net_w_ms = (increases_wh[0] - increases_wh[1]) as f64 * MS_PER_HOUR;
-    let step_ms = if first_w == second_w {
-        gap_ms
-    } else {
-        ((net_w_ms - second_w * gap_ms) / (first_w - second_w)).clamp(0.0, gap_ms)
-    };
-    let compute_count = |sign: f64, increase_wh: i64| {
-        let integrate_until = |time_ms: f64| {
-            (sign * first_w).max(0.0) * time_ms.min(step_ms)
-                + (sign * second_w).max(0.0) * (time_ms - step_ms).max(0.0)
-        };
-        // Energy that neither power explains is spread evenly.
-        let share = match integrate_until(gap_ms) {
-            0.0 => elapsed_ms / gap_ms,
-            total => integrate_until(elapsed_ms) / total,
-        };
-        (share * increase_wh as f64).round() as i64
-    };
+    let values_wh = [0, 1].map(|index| {
+        let sign = [1, -1][index];
+        let powers_w = [first, second].map(|reading| (sign * reading.power.0).max(0) as f64);
+        let share = compute_share(powers_w, increases_wh[index], elapsed_ms, gap_ms);
+        start.to_array()[index] + (share * increases_wh[index] as f64).round() as i64
+    });
     Some(BatteryReading {
-        discharged_energy: Energy(start.discharged_wh + compute_count(1.0, increases_wh[0])),
-        charged_energy: Energy(start.charged_wh + compute_count(-1.0, increases_wh[1])),
-        ..*if elapsed_ms <= step_ms { first } else { second }
+        discharged_energy: Energy(values_wh[0]),
+        charged_energy: Energy(values_wh[1]),
+        ..*if 2 * elapsed_ms <= gap_ms {
+            first
+        } else {
+            second
+        }
     })
+}
+
+/// Returns the part of one register's `increase_wh` that precedes `elapsed_ms`. The powers are in its direction.
+fn compute_share(
+    [first_w, second_w]: [f64; 2],
+    increase_wh: i64,
+    elapsed_ms: u64,
+    gap_ms: u64,
+) -> f64 {
+    let [elapsed_ms, gap_ms] = [elapsed_ms, gap_ms].map(|time_ms| time_ms as f64);
+    let energy_w_ms = increase_wh as f64 * MS_PER_HOUR;
+    // Energy that neither power explains is spread evenly.
+    if increase_wh == 0 || energy_w_ms >= first_w.max(second_w) * gap_ms {
+        return elapsed_ms / gap_ms;
+    }
+    // The revert timer has stopped the first power, and the second has only just begun.
+    if energy_w_ms <= first_w.min(second_w) * gap_ms {
+        return (first_w * elapsed_ms / energy_w_ms).min(1.0);
+    }
+    let step_ms = (energy_w_ms - second_w * gap_ms) / (first_w - second_w);
+    (first_w * elapsed_ms.min(step_ms) + second_w * (elapsed_ms - step_ms).max(0.0)) / energy_w_ms
 }
 
 #[cfg(test)]
@@ -88,6 +99,9 @@ mod tests {
             ((-100, 5_300, 7_100), 4_000, Some((5_200, 7_000))),
             // The revert timer has expired after 3 s.
             ((0, 5_300, 7_000), 20_000, Some((5_200, 7_000))),
+            // It has expired after 2 s, and the same power or its reversal has begun just before the second reading.
+            ((100, 5_210, 7_000), 5_000, Some((5_200, 7_000))),
+            ((-100, 5_200, 7_010), 5_000, Some((5_200, 7_000))),
             ((100, 7_000, 7_000), 20_000, None),
             ((100, 300, 0), 4_000, None),
             ((100, 90_000, 7_000), 4_000, None),

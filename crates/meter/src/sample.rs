@@ -1,12 +1,24 @@
-//! What a site stores of its meter.
+//! What a site stores of its meter. Apart from the time, the encoding has a fixed length.
 
-use derive_more::{Add, AddAssign, Sub, Sum};
+use derive_more::{Add, AddAssign, Neg, Sub, Sum};
 use nexbridge_types::{FleetTime, MeterId};
 use serde::{Deserialize, Serialize};
 
 /// The values of the meter's two cumulative registers, or their increase.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, Add, AddAssign, Sub, Sum, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Add,
+    AddAssign,
+    Sub,
+    Neg,
+    Sum,
+    Serialize,
+    Deserialize,
 )]
 pub struct Registers {
     #[serde(with = "postcard::fixint::le")]
@@ -20,17 +32,20 @@ impl Registers {
     pub fn is_decrease(self) -> bool {
         self.discharged_wh < 0 || self.charged_wh < 0
     }
+
+    /// Every array of two in this crate has this order: discharge, then charge.
+    pub fn to_array(self) -> [i64; 2] {
+        [self.discharged_wh, self.charged_wh]
+    }
 }
 
-/// What has happened since a register's last valid value. It is zero while the register works.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RegisterOutage {
-    /// The battery has moved at most the energy of this time at its highest power.
-    #[serde(with = "postcard::fixint::le")]
-    pub duration_s: u32,
-    /// The energy billed from power readings, which the register's next valid value replaces.
-    #[serde(with = "postcard::fixint::le")]
-    pub estimated_wh: i64,
+impl From<[i64; 2]> for Registers {
+    fn from([discharged_wh, charged_wh]: [i64; 2]) -> Self {
+        Self {
+            discharged_wh,
+            charged_wh,
+        }
+    }
 }
 
 /// An offset charge level in 10^-6 points, plus a secret constant modulo 2^64. A reader of the ledger
@@ -38,72 +53,101 @@ pub struct RegisterOutage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MaskedCharge(#[serde(with = "postcard::fixint::le")] pub i64);
 
-/// How certain [`MeterState::is_reversed`] is.
+/// Which of the device's registers counts discharge.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum OrientationStatus {
+pub enum Orientation {
+    /// The one that the device file names. If the owner has negated the power, it may be the other.
     #[default]
-    Unconfirmed,
-    /// The charge level has confirmed it.
-    Confirmed,
-    /// It has changed so shortly after a gap in the readings that late registers may be the cause.
-    Provisional,
+    Configured,
+    /// The owner has negated the power, and the registers have proven to be as configured.
+    Direct,
+    /// The owner has negated the power, and the registers have proven to be reversed too.
+    Exchanged,
+    /// Release 0.3.0 has exchanged the registers, which it did without a negated power too.
+    Inherited,
 }
 
-/// What a site has learned about its meter. The arrays are of the discharge and the charge register.
+impl Orientation {
+    pub fn is_exchanged(self) -> bool {
+        matches!(self, Self::Exchanged | Self::Inherited)
+    }
+}
+
+/// The state of one register.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MeterState {
-    pub id: MeterId,
-    /// The device's charge register counts discharge and vice versa, so a sample holds them exchanged.
-    pub is_reversed: bool,
-    pub orientation_status: OrientationStatus,
-    /// Until it is confirmed, the counted discharge minus the counted charge, which an exchange corrects.
+pub struct RegisterState {
+    /// The last valid value.
     #[serde(with = "postcard::fixint::le")]
-    pub unconfirmed_net_wh: i32,
-    /// The register has not changed although the battery has moved.
-    pub is_stalled: [bool; 2],
-    /// The register counts at a wrong rate.
-    pub is_miscounting: [bool; 2],
-    /// The billed energy beyond the count that later evidence can revoke, as a little-endian `i32`.
-    pub disputed_wh: [[u8; 4]; 2],
-    /// The longest time after which a register has caught up. It is zero while the registers are prompt.
+    pub value_wh: i64,
+    /// The energy that is billed from power readings since then. The register's next count replaces it.
     #[serde(with = "postcard::fixint::le")]
-    pub refresh_period_s: u16,
+    pub estimated_wh: i64,
+    /// The next count is at most the energy of this time at the highest power.
+    #[serde(with = "postcard::fixint::le")]
+    pub age_s: u32,
+    /// The part of `age_s` whose power is unknown.
+    #[serde(with = "postcard::fixint::le")]
+    pub unobserved_s: u32,
+    /// The sum of the weights by which the register's outage is divided among intervals. It is zero without an outage.
+    #[serde(with = "postcard::fixint::le")]
+    pub outage_weight: i64,
+    /// The value before a discontinuity, to which the register may still return. Zero if there is none.
+    #[serde(with = "postcard::fixint::le")]
+    pub former_value_wh: i64,
+    /// The energy that is billed from `former_value_wh` to `value_wh`.
+    #[serde(with = "postcard::fixint::le")]
+    pub former_billed_wh: i64,
+    /// The time between those two values.
+    #[serde(with = "postcard::fixint::le")]
+    pub former_age_s: u32,
+    /// Whether the register has jumped, and has not yet counted at the rate of the power readings.
+    pub has_jumped: bool,
+    /// Whether the register has rolled over at 65,536 Wh, and has shown no higher value since.
+    pub is_narrow: bool,
 }
 
 /// The state of the meter at `time`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sample {
     pub time: FleetTime,
-    /// The last valid values, plus the `estimated_wh` of `outages`.
-    pub registers: Registers,
-    /// Of the discharge register and the charge register.
-    pub outages: [RegisterOutage; 2],
-    /// The charge level at the last valid values.
+    pub registers: [RegisterState; 2],
+    pub meter_id: MeterId,
+    /// `registers` are in the order of the billed directions.
+    pub orientation: Orientation,
+    /// Whether an interval has been closed after `time`, without a further reading.
+    pub is_in_gap: bool,
     pub charge: MaskedCharge,
+    /// The charge level at the last reading in which the registers had values.
+    pub valid_charge: MaskedCharge,
     /// The last nonzero change of `charge` between consecutive readings, which bounds its resolution.
     #[serde(with = "postcard::fixint::le")]
     pub charge_step: u32,
-    pub meter: MeterState,
+    /// The longest time after which a register has caught up. It is zero while the registers are prompt.
+    #[serde(with = "postcard::fixint::le")]
+    pub refresh_period_s: u16,
 }
 
 impl Sample {
-    /// The meter showed `registers` and `charge` at `time`.
-    pub fn new(time: FleetTime, registers: Registers, charge: MaskedCharge) -> Self {
+    /// The meter showed `values` and `charge` at `time`.
+    pub fn new(time: FleetTime, values: Registers, charge: MaskedCharge) -> Self {
         Self {
             time,
-            registers,
-            outages: Default::default(),
+            registers: values.to_array().map(|value_wh| RegisterState {
+                value_wh,
+                ..RegisterState::default()
+            }),
             charge,
-            charge_step: 0,
-            meter: MeterState::default(),
+            valid_charge: charge,
+            ..Self::default()
         }
     }
 
-    /// Returns the last valid values of the discharge register and the charge register.
-    pub fn get_valid_values_wh(&self) -> [i64; 2] {
-        [
-            self.registers.discharged_wh - self.outages[0].estimated_wh,
-            self.registers.charged_wh - self.outages[1].estimated_wh,
-        ]
+    /// Returns the last valid values.
+    pub fn get_values(&self) -> Registers {
+        self.registers.map(|register| register.value_wh).into()
+    }
+
+    pub fn get_estimates(&self) -> Registers {
+        self.registers.map(|register| register.estimated_wh).into()
     }
 }

@@ -1,8 +1,9 @@
 //! One receipt as its site stores it, and the records and positions that it holds.
 
+use crate::adjustment::OutageEnd;
 use crate::{
-    AcknowledgedReceipt, Acknowledgement, Amount, Certified, Header, LinkRecord, Opening, Position,
-    Receipt, Sequence, Statement, StatementKey,
+    AcknowledgedReceipt, Acknowledgement, Adjustment, AdjustmentRequest, Amount, Certified, Header,
+    LinkRecord, Opening, Outage, Position, Receipt, Sequence, Statement, StatementKey,
 };
 use ed25519_dalek::Signature;
 use nexbridge_types::{NodeId, Signed};
@@ -50,6 +51,8 @@ pub enum EntryError {
     WrongAcknowledgement,
     #[error("the statement's amounts do not open the receipt's commitments")]
     WrongCommitment,
+    #[error("an adjustment is malformed")]
+    MalformedAdjustment,
     #[error("the records do not sum to the position")]
     UnbalancedRecords,
 }
@@ -116,6 +119,32 @@ impl Entry {
         (self.headers.iter().zip(metered).map(compute_position)).collect()
     }
 
+    /// Returns the outages that end in this entry, and those after it. `statement` is this entry's.
+    pub(crate) fn advance_outages(&self, statement: &Statement) -> (Vec<OutageEnd>, [Outage; 2]) {
+        statement.advance_outages(self.headers.iter().map(|header| &header.value))
+    }
+
+    /// The residual includes them. `statement` is this entry's.
+    pub fn list_adjustments(&self, statement: &Statement) -> Vec<Adjustment> {
+        statement.list_adjustments(self.headers.iter().map(|header| &header.value))
+    }
+
+    fn has_valid_adjustments(&self, statement: &Statement) -> bool {
+        let receipt = &self.receipt.value;
+        let mut registers = statement.evidence.iter().flat_map(|found| found.registers);
+        let is_valid_request = |request: &AdjustmentRequest| {
+            request.is_well_formed()
+                && (request.fleet_id, request.site) == (receipt.fleet_id, receipt.site)
+                && request.sequence < receipt.sequence
+                && request.intervals.end <= receipt.intervals.start
+                && request.compute_id() == statement.approvals.newest_id
+        };
+        [0, self.headers.len()].contains(&statement.evidence.len())
+            && registers.all(|found| found.correction.energy_wh.unsigned_abs() < 1 << 40)
+            && (statement.outages.iter()).all(|found| found.value_picos.unsigned_abs() < 1 << 80)
+            && (statement.approval.iter()).all(|signed| is_valid_request(&signed.value.request))
+    }
+
     /// Returns each link record with the peer's signature, if the entry has them.
     pub fn list_signed_link_records(&self) -> Vec<(NodeId, Signed<LinkRecord>)> {
         let receipt = &self.receipt.value;
@@ -141,6 +170,9 @@ impl Entry {
         {
             return Err(EntryError::WrongIntervals);
         }
+        if !self.has_valid_adjustments(&statement) {
+            return Err(EntryError::MalformedAdjustment);
+        }
         if let Some(acknowledgement) = &self.acknowledgement
             && acknowledgement.value.receipt_hash != receipt.compute_hash()
         {
@@ -159,7 +191,10 @@ impl Entry {
         let records = self.list_records(&statement);
         let positions = self.list_positions(&statement);
         let recorded: Amount = records.iter().map(|record| record.amount).sum();
-        let due: Amount = positions.iter().map(|(_, position)| position.amount).sum();
+        let adjustments = self.list_adjustments(&statement).into_iter();
+        let due: Amount = (positions.iter().map(|(_, position)| position.amount))
+            .chain(adjustments.map(|adjustment| adjustment.amount))
+            .sum();
         if receipt.sequence > 0 && recorded != due {
             return Err(EntryError::UnbalancedRecords);
         }

@@ -2,11 +2,13 @@
 //! describes the protocol.
 
 mod acknowledgement;
+mod adjustment;
 mod amount;
 mod certificate;
 mod clearing_times;
 mod codec;
 mod commitment;
+pub mod earlier_releases;
 mod entry;
 pub mod gateway;
 mod header;
@@ -20,9 +22,13 @@ pub mod site;
 mod statement;
 pub mod store;
 pub mod transport;
-pub mod version_2;
 
 pub use acknowledgement::{AcknowledgedReceipt, Acknowledgement};
+pub use adjustment::{
+    AdjustedInterval, Adjustment, AdjustmentCause, AdjustmentError, AdjustmentMethod,
+    AdjustmentPart, AdjustmentRequest, Approval, ApprovalChain, ApprovalId, Correction,
+    CorrectionKind, Evidence, History, MAX_REASON_LENGTH, Outage, RegisterEvidence,
+};
 pub use amount::{Amount, Price};
 pub use certificate::{Certified, GatewayKeys};
 pub use clearing_times::ClearingTimes;
@@ -30,9 +36,7 @@ pub use codec::{decode, encode};
 pub use commitment::{BlindingSeed, Commitment, CommitmentSum, Opening};
 pub use entry::{Counterparty, Entry, EntryError, Record};
 pub use header::{Header, PeriodTotals, Position};
-pub use nexbridge_meter::{
-    MaskedCharge, MeterState, OrientationStatus, RegisterOutage, Registers, Sample,
-};
+pub use nexbridge_meter::{Limits, MaskedCharge, Registers, Sample};
 pub use period_opening::{PeriodOpening, SealedPeriodOpening};
 pub use reading::Reading;
 pub use receipt::{LinkCommitment, LinkRecord, MAX_RECEIPT_INTERVAL_COUNT, Receipt, ReceiptHash};

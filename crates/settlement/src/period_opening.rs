@@ -1,6 +1,6 @@
 //! A member's net amount for a period, which only the treasurer can read.
 
-use crate::{ChainStart, FleetId, Interval, Opening, Period, decode, encode};
+use crate::{ApprovalChain, ChainStart, FleetId, Interval, Opening, Period, decode, encode};
 use crypto_box::aead::Aead;
 use crypto_box::{ChaChaBox, PublicKey};
 use ed25519_dalek::VerifyingKey;
@@ -21,6 +21,8 @@ pub struct PeriodOpening {
     /// Both as in the last of those statements. Release 0.2.0 encoded no bytes for them.
     pub weights_kwh: Option<[u32; 2]>,
     pub chain_start: Option<ChainStart>,
+    /// The same, and release 0.3.0 encoded none either.
+    pub approvals: ApprovalChain,
 }
 
 impl Signable for PeriodOpening {
@@ -61,7 +63,11 @@ impl SealedPeriodOpening {
         let secret = treasurer_secret.derive_signing_key().to_scalar_bytes();
         let cipher = ChaChaBox::new(&self.ephemeral_key.into(), &secret.into());
         let bytes = (cipher.decrypt(&Default::default(), &*self.ciphertext)).ok()?;
-        decode(&bytes).or_else(|| decode(&[bytes, encode(&[None::<()>; 2])].concat()))
+        let approvals = encode(&ApprovalChain::default());
+        let version_2_suffix = [encode(&[None::<()>; 2]), approvals.clone()].concat();
+        [Vec::new(), approvals, version_2_suffix]
+            .into_iter()
+            .find_map(|suffix| decode(&[&bytes[..], &suffix].concat()))
     }
 }
 
@@ -85,6 +91,7 @@ mod tests {
                 first_interval: Interval::MAX,
                 follows_rebuild: true,
             }),
+            approvals: ApprovalChain::default(),
         };
         let treasurer_key = treasurer.derive_public_keys().signing;
         let sealed = opening.seal(&treasurer_key, [5; 32]).unwrap();

@@ -3,17 +3,19 @@
 //! Each statement has a key of its own and contains its predecessor's. So the newest one opens the
 //! whole history, also across changes of the site's secret, and no key opens a later statement.
 
+use crate::earlier_releases::{Version2Statement, Version3Statement};
 use crate::{
-    Amount, BlindingSeed, Interval, Opening, Registers, Sample, decode, encode, version_2,
+    Amount, Approval, ApprovalChain, BlindingSeed, Evidence, Interval, Opening, Outage, Registers,
+    Sample, decode, encode,
 };
 use chacha20poly1305::aead::Aead;
-use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
-use nexbridge_types::{NodeId, SecretKey};
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
+use nexbridge_types::{NodeId, SecretKey, Signed};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// The nonce is the version of a statement's encoding. That of release 0.2.0 is zero.
-const NONCE: [u8; 12] = [3; 12];
+/// Each byte of the nonce is the version of a statement's encoding. Release 0.2.0 has 0, and 0.3.0 has 3.
+const VERSION: u8 = 4;
 
 /// Opens one commitment of a receipt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,9 +45,17 @@ impl RecordSecret {
 pub struct Statement {
     /// The site's weight in the receipt's intervals.
     pub weight_kwh: u32,
-    /// The increase of the registers in each of the receipt's intervals.
+    /// The billed energy of each of the receipt's intervals.
     pub metered: Vec<Registers>,
-    /// Bit `i` is set if a part of `metered[i]` is an estimate.
+    /// One per interval, or none in a statement of an earlier release. Its corrections are adjustments.
+    pub evidence: Vec<Evidence>,
+    /// Those of the two registers before the first interval.
+    pub outages: [Outage; 2],
+    /// A further adjustment. Only this changes the length of a statement with given intervals and links.
+    pub approval: Option<Box<Signed<Approval>>>,
+    /// Includes `approval`.
+    pub approvals: ApprovalChain,
+    /// Bit `i` is set if a part of `metered[i]` is an estimate that no adjustment will replace.
     #[serde(with = "postcard::fixint::le")]
     pub estimated_intervals: u32,
     /// The energy up to this sample is billed.
@@ -122,7 +132,7 @@ pub fn merge_weight_ranges(first: [u32; 2], second: [u32; 2]) -> [u32; 2] {
 }
 
 impl Statement {
-    /// Whether a part of `metered[index]` is an estimate.
+    /// Whether bit `index` of `estimated_intervals` is set.
     pub fn is_estimated(&self, index: usize) -> bool {
         self.estimated_intervals >> index & 1 == 1
     }
@@ -134,15 +144,15 @@ impl Statement {
             ciphertext: Vec::new(),
         };
         sealed.ciphertext = ChaCha20Poly1305::new(&sealed.derive_key(secret).0.into())
-            .encrypt(&NONCE.into(), &*encode(self))
+            .encrypt(&[VERSION; 12].into(), &*encode(self))
             .expect("encrypting into a Vec is infallible");
         sealed
     }
 }
 
 impl SealedStatement {
-    /// The most links and intervals of a receipt need 3,400 bytes. Gateways accept more and never decode a statement,
-    /// so a later encoding can add private records, such as adjustments of metered energy, without a change to them.
+    /// The most links and intervals of a receipt, with an approval, need 5,700 bytes. Gateways accept more and never
+    /// decode a statement, so a later encoding can add to it without a change to them.
     pub const MAX_LENGTH: usize = 8 << 10;
 
     /// Returns the key if the site's secret was `secret` when it sealed this.
@@ -152,11 +162,17 @@ impl SealedStatement {
 
     pub fn open(&self, key: &StatementKey) -> Option<Statement> {
         let cipher = ChaCha20Poly1305::new(&key.0.into());
-        match cipher.decrypt(&NONCE.into(), &*self.ciphertext) {
-            Ok(bytes) => decode(&bytes),
-            Err(_) => version_2::decode_statement(
-                &cipher.decrypt(&Nonce::default(), &*self.ciphertext).ok()?,
-            ),
+        let decrypt = |version| {
+            cipher
+                .decrypt(&[version; 12].into(), &*self.ciphertext)
+                .ok()
+        };
+        if let Some(bytes) = decrypt(VERSION) {
+            return decode(&bytes);
         }
+        if let Some(bytes) = decrypt(3) {
+            return decode::<Version3Statement>(&bytes).map(Into::into);
+        }
+        decode::<Version2Statement>(&decrypt(0)?).map(Into::into)
     }
 }

@@ -50,13 +50,18 @@ impl MeterId {
         self.serial_hash != [0; 4]
     }
 
+    /// Whether both are read from the same registers in the same way.
+    pub fn has_same_layout(self, other: Self) -> bool {
+        (self.source, self.layout_hash) == (other.source, other.layout_hash)
+    }
+
     /// Returns whether both name one meter, or `None` if that is unknown.
     pub fn compare_meters(self, other: Self) -> Option<bool> {
         let sources = [self.source, other.source];
         if sources.contains(&MeterSource::Unknown) && !sources.contains(&MeterSource::Absent) {
             return None;
         }
-        if (self.source, self.layout_hash) != (other.source, other.layout_hash) {
+        if !self.has_same_layout(other) {
             return Some(false);
         }
         (self.has_serial_number() && other.has_serial_number()).then_some(self == other)

@@ -41,6 +41,7 @@ impl Misbehavior {
             },
             FaultAction::ChargeZero => Self::ZeroCharge,
             FaultAction::MeterZero => Self::ZeroMeter,
+            FaultAction::MeterStall => Self::StalledMeter,
             FaultAction::MeterReset => Self::MeterReset,
             FaultAction::MeterRollover => Self::MeterRollover,
             _ => return None,

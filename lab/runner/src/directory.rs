@@ -16,7 +16,7 @@ const SUBDIRECTORY_NAMES: [&str; 4] = [FLEET, LOGS, SNAPSHOTS, SEGMENTS];
 const RESULT_FILE_NAMES: &str = "power.csv gross_power.csv batteries.csv setpoints.csv limits.csv faults.csv \
     zone_limits.csv zone_power.csv zone_deliveries.csv \
     stalls.csv gateway_links.csv status.jsonl records.csv statements.csv headers.csv saves.csv resources.csv \
-    run.json report.json report.html capture.pcap";
+    adjustments.csv run.json report.json report.html capture.pcap";
 
 /// Locked against concurrent runs until it is dropped.
 pub struct RunDirectory {

@@ -43,7 +43,11 @@ pub fn reject_simulator_faults(scenario: &Scenario) -> Result<()> {
         scenario.relinks.is_empty(),
         "only `scenario simulate` supports relinks.csv"
     );
-    match scenario.faults.iter().find(|fault| fault.action.is_lie()) {
+    match scenario
+        .faults
+        .iter()
+        .find(|fault| fault.action.is_lie() || fault.action == FaultAction::Adjust)
+    {
         Some(lie) => anyhow::bail!(
             "faults.csv has `{}`, which only `scenario simulate` supports",
             lie.action
@@ -209,7 +213,9 @@ impl<'a> Host<'a> {
                     self.paused_ids.remove(&id);
                     self.start_metering(id);
                 }
-                NodeChange::SetLie(..) => unreachable!("a run refuses a scenario with lies"),
+                NodeChange::SetLie(..) | NodeChange::RequestAdjustment(_) => {
+                    unreachable!("a run refuses a scenario with lies or adjustments")
+                }
                 NodeChange::SetClockOffset(offset_s) => self.write_clock_offset(id, offset_s)?,
                 NodeChange::StartBatteryFault(action, value) => {
                     self.set_misbehavior(id, action, value, true)?;

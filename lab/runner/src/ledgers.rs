@@ -24,14 +24,11 @@ fn read_site_rows(data_path: &Path, trace_path: &Path, origin_unix_s: f64) -> Re
         Err(error) if matches!(error.kind, ErrorKind::Missing) => Vec::new(),
         reader => reader?.read_entries(&(0..=u32::MAX))?,
     };
-    let mut rows = LedgerRows::default();
-    for opened in entries {
-        rows.add_entry(&opened.entry, None);
-    }
-    let mut reported = LedgerRows::default();
-    for (time_ms, entry) in read_saved_entries(trace_path)? {
-        reported.add_entry(&entry, Some(time_ms as f64 / 1e3 - origin_unix_s));
-    }
+    let mut rows = LedgerRows::from_entries(entries.iter().map(|opened| (&opened.entry, None)));
+    let saves = read_saved_entries(trace_path)?;
+    let reported = LedgerRows::from_entries(
+        (saves.iter()).map(|(time_ms, entry)| (entry, Some(*time_ms as f64 / 1e3 - origin_unix_s))),
+    );
     rows.add_lost_ledger(reported);
     Ok(rows)
 }

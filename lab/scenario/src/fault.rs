@@ -73,6 +73,8 @@ pub enum FaultAction {
     LieResult,
     /// The site announces a time `value` seconds ahead (default 3,600).
     LieTime,
+    /// The treasurer approves `value` Wh more of discharge for the site's newest saved interval. It applies once per site.
+    Adjust,
     /// The inverter delivers no power and reports that it is not operating.
     BatteryTrip,
     /// The inverter delivers at most `value` percent of its power limits.
@@ -87,6 +89,8 @@ pub enum FaultAction {
     ChargeZero,
     /// The energy registers read 0, and continue to count.
     MeterZero,
+    /// The energy registers hold their values, and continue to count.
+    MeterStall,
     /// The energy registers restart from 0 at the start of the fault.
     MeterReset,
     /// The energy registers count modulo 65,536 Wh, and continue without a step at the end.
@@ -143,6 +147,7 @@ impl FaultAction {
             | Self::LinkLoss
             | Self::LinkLossOneWay
             | Self::BatteryDerate => Some(0.0..=100.0),
+            Self::Adjust => Some(1.0..=1e3),
             Self::ChargeSteps => Some(0.001..=100.0),
             Self::ClockSkew | Self::LieAge | Self::LieTime => Some(-1e9..=1e9),
             Self::LieOffer | Self::LieCurve => Some(-1e6..=1e6),
@@ -267,7 +272,8 @@ pub fn read_faults(
                 format!("the faults exceed the limit of {MAX_TOTAL_NODE_COUNT} listed nodes");
             return Err(row.build_error(message));
         }
-        let needs_battery = action.is_battery() || action == FaultAction::KillWithBattery;
+        let needs_battery = action.is_battery()
+            || matches!(action, FaultAction::KillWithBattery | FaultAction::Adjust);
         if needs_battery && nodes.iter().any(|id| id.is_gateway()) {
             return Err(row.reject_value("sites", "lists a gateway, which has no battery"));
         }

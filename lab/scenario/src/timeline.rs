@@ -40,6 +40,8 @@ pub enum NodeChange {
     EndBatteryFault(FaultAction),
     /// The sum of the values of the active lies with this action, or `None` once the last has ended.
     SetLie(FaultAction, Option<f64>),
+    /// Of this many watt-hours.
+    RequestAdjustment(i64),
 }
 
 /// The start or the end of one fault.
@@ -101,6 +103,10 @@ impl NodeState {
             FaultAction::Pause if is_start => vec![NodeChange::Pause],
             FaultAction::Pause => vec![NodeChange::Resume],
             FaultAction::ClockSkew => vec![NodeChange::SetClockOffset(values.sum())],
+            FaultAction::Adjust => Vec::from_iter(
+                (fault.value.filter(|_| is_start))
+                    .map(|wh| NodeChange::RequestAdjustment(wh as i64)),
+            ),
             action if action.is_lie() => {
                 vec![NodeChange::SetLie(
                     action,

@@ -9,6 +9,7 @@ use crate::command_services::CommandServices;
 use crate::disk::Disk;
 use crate::liar::Liar;
 use crate::mailbox::{Envelope, Mailbox};
+use crate::owner::Owner;
 use crate::peripherals::{SimulatedBattery, SimulatedMachine, SimulatedSocket};
 use crate::process::{Process, Role};
 use crate::traffic::Traffic;
@@ -62,6 +63,7 @@ pub struct Host {
     pub recorder: Option<Recorder>,
     audit: HostAudit,
     liar: Liar,
+    pub owner: Owner,
     pub traffic: Traffic,
     pub disk: Disk,
     pub opening: Option<OpeningRow>,
@@ -97,6 +99,7 @@ impl Host {
             recorder: None,
             audit: HostAudit::default(),
             liar: Liar::default(),
+            owner: Owner::default(),
             traffic: Traffic::default(),
             disk: Disk::default(),
             opening: None,
@@ -189,6 +192,9 @@ impl Host {
             NodeChange::Pause => self.is_paused = true,
             NodeChange::Resume => (self.is_paused, self.wake_at) = (false, now),
             NodeChange::SetClockOffset(offset_s) => self.clock.wall_offset_s = offset_s,
+            NodeChange::RequestAdjustment(_) => {
+                unreachable!("the simulation has the treasurer's key")
+            }
             NodeChange::SetLie(action, value) => {
                 self.liar.lies.remove(&action);
                 self.liar.lies.extend(value.map(|value| (action, value)));
@@ -399,6 +405,8 @@ impl Host {
         }
         if let Role::Site(ledger) = &mut process.role {
             ledger.advance_disk(local_now, &mut self.disk.directory.ledger, time_s);
+            self.owner
+                .submit_approval(&self.disk.directory.ledger, ledger);
         }
         let mut battery = self.battery_index.map(|index| SimulatedBattery {
             now,

@@ -2,7 +2,7 @@
 
 use nexbridge_settlement::rows::LedgerRows;
 use nexbridge_settlement::store::{MemoryStore, StoreRequest, StoreResponse};
-use nexbridge_settlement::{Interval, Sequence, SiteSettlement};
+use nexbridge_settlement::{Entry, Interval, Sequence, SiteSettlement};
 use nexbridge_types::{
     Channel, FleetTime, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
@@ -43,16 +43,20 @@ impl Ledger {
     }
 
     pub fn list_rows(&self) -> LedgerRows {
-        let mut rows = LedgerRows::default();
-        for (sequence, entry) in &self.store.entries {
-            rows.add_entry(entry, self.save_times_s.get(sequence).copied());
-        }
-        rows
+        let entries = self.store.entries.iter();
+        LedgerRows::from_entries(
+            entries.map(|(sequence, entry)| (entry, self.save_times_s.get(sequence).copied())),
+        )
+    }
+
+    pub fn find_last_saved_entry(&self) -> Option<&Entry> {
+        self.store.list_saved_entries().next_back()
     }
 }
 
 pub struct LedgerService {
     pub settlement: SiteSettlement,
+    pub has_approval: bool,
     commit_latency: Duration,
     /// The outstanding request, and when it becomes durable.
     request: Option<(Instant, StoreRequest)>,
@@ -72,6 +76,7 @@ impl LedgerService {
         settlement.handle_store_response(now, StoreResponse::Opened(state));
         Self {
             settlement,
+            has_approval: false,
             commit_latency,
             request: None,
         }

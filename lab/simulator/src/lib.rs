@@ -18,6 +18,7 @@ mod ledger;
 mod liar;
 mod mailbox;
 mod operator;
+mod owner;
 mod peripherals;
 mod process;
 mod schedule;

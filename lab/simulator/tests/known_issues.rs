@@ -261,7 +261,6 @@ fn balancing_flow_of_a_large_island_does_not_exceed_the_command() {
 
 /// The site restarts while its battery is silent, and the battery answers just before the deadline.
 #[test]
-#[should_panic(expected = "saved_in_time")]
 fn site_that_restarts_in_a_battery_outage_saves_in_time() {
     assert_rule_holds_in_campaign(Campaign::Settlement, &[8_500_228], "saved_in_time");
 }
@@ -372,7 +371,6 @@ fn capped_island_cancels_the_offsets_of_its_inverters() {
 
 /// Every site loses its disk while its new meter reads zero.
 #[test]
-#[should_panic(expected = "metered_energy")]
 fn return_of_a_zero_register_after_a_lost_disk_is_not_overruled() {
     let scenario = generate_random_scenario(Campaign::Settlement, 97_100_915).unwrap();
     for seed in 2..14 {

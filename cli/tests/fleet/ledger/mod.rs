@@ -1,5 +1,6 @@
 //! Bills and closes of running fleets, compared with the meters of the battery simulator.
 
+mod adjust;
 mod close;
 mod migration;
 mod recovery;

@@ -31,7 +31,7 @@ pub struct KeysArguments {
 }
 
 /// A node manifest has the keys of one revision, so the updates in `data_directories` extend it.
-fn read_keys(path: &Path, data_directories: &[PathBuf]) -> Result<FleetKeys> {
+pub(crate) fn read_keys(path: &Path, data_directories: &[PathBuf]) -> Result<FleetKeys> {
     Ok(match read_node_manifest(path) {
         Ok(node) => {
             let mut keys = FleetKeys::from_node_manifest(&node.value);

@@ -1,10 +1,12 @@
 //! `nexbridge ledger close`.
 
+use super::approve::read_authority_key;
 use super::arguments::FormatName;
 use crate::gateway::ConnectionArguments;
 use anyhow::{Context, Result, ensure};
 use nexbridge_fleet::FleetDirectory;
-use nexbridge_fleet::{read_current_manifest, read_secret_key};
+use nexbridge_fleet::read_current_manifest;
+use nexbridge_ledger::adjustment::describe_request;
 use nexbridge_ledger::close::{
     CloseOptions, Closing, Evidence, Invoice, close_month, list_unproven_joiners,
     read_previous_amounts,
@@ -33,6 +35,9 @@ pub struct Arguments {
     /// The authority key, which opens the statements that the gateways hold [default: the fleet directory's]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
+    /// The approvals from `ledger approve` [default: `adjustments` in the fleet directory]
+    #[arg(long, value_name = "DIRECTORY")]
+    approvals: Option<PathBuf>,
     /// Ask the gateways although files are given
     #[arg(long)]
     with_gateways: bool,
@@ -124,14 +129,8 @@ impl Arguments {
         options: &CloseOptions,
         evidence: &mut Evidence,
     ) -> Result<Vec<String>> {
-        let default_path = FleetDirectory::new(&self.connection.fleet).get_authority_key_path();
-        let key_path = self.key.as_ref().unwrap_or(&default_path);
-        let secret = read_secret_key(key_path)?;
-        ensure!(
-            secret.derive_public_keys().signing == manifest.parameters.authority_key,
-            "{} is not the authority key of this fleet",
-            key_path.display()
-        );
+        let directory = FleetDirectory::new(&self.connection.fleet);
+        let secret = read_authority_key(self.key.as_deref(), &directory, manifest)?;
         let client = self.connection.create_client()?;
         let (_, status) = client.fetch_best_status()?;
         evidence.gateway_revision = status.manifest_revision;
@@ -194,7 +193,8 @@ impl Arguments {
 
 /// Returns the number of problems.
 pub fn write_close(arguments: &Arguments, mut output: impl Write) -> Result<usize> {
-    let default_path = FleetDirectory::new(&arguments.connection.fleet).get_manifest_path();
+    let directory = FleetDirectory::new(&arguments.connection.fleet);
+    let default_path = directory.get_manifest_path();
     let manifest = read_current_manifest(arguments.manifest.as_ref().unwrap_or(&default_path))?;
     let keys = FleetKeys::from_manifest(&manifest);
     let previous_amounts = arguments.previous.as_deref().map(read_previous_amounts);
@@ -223,6 +223,11 @@ pub fn write_close(arguments: &Arguments, mut output: impl Write) -> Result<usiz
     evidence.current_interval = Some(keys.schedule.get_interval(read_wall_clock(None)));
     let mut warnings =
         evidence.add_files(&expand_directories(&arguments.statements)?, arguments.month);
+    let approvals_path = arguments
+        .approvals
+        .clone()
+        .unwrap_or(directory.get_approvals_path());
+    warnings.extend(evidence.add_approvals(&approvals_path));
     if arguments.with_gateways || arguments.statements.is_empty() {
         warnings.extend(arguments.fetch_evidence(&manifest, &options, &mut evidence)?);
     }
@@ -233,6 +238,9 @@ pub fn write_close(arguments: &Arguments, mut output: impl Write) -> Result<usiz
         arguments.write_invoices(directory, &closing)?;
     }
     write_rows(&closing.lines, arguments.format.into(), &mut output)?;
+    for request in &closing.approved_requests {
+        eprintln!("{}", describe_request(request, keys.schedule));
+    }
     for problem in closing.note.iter().chain(&closing.problems) {
         eprintln!("{problem}");
     }

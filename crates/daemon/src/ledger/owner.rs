@@ -4,6 +4,7 @@ use super::arguments::{FormatName, SelectionArguments};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use nexbridge_fleet::files::read_secret_key;
+use nexbridge_ledger::adjustment::read_adjusted_ledger;
 use nexbridge_ledger::bill::BilledEntries;
 use nexbridge_ledger::export::{self, stream_rows, write_rows};
 use nexbridge_ledger::member_statement::sign_month;
@@ -11,6 +12,7 @@ use nexbridge_ledger::supplement::UnfiledDetail;
 use nexbridge_ledger::v1::find_migration_problem;
 use nexbridge_ledger::v1::report::{Explanation, Report};
 use nexbridge_ledger::{LedgerReader, Selection};
+use nexbridge_settlement::Interval;
 use std::io::Write;
 use std::path::PathBuf;
 
@@ -38,8 +40,10 @@ enum Content {
     Months,
     /// Energy per interval; this reveals the battery's charge over time
     Intervals,
-    /// Registers, weight, indexes and prices per interval, to recompute the bill; this reveals it too
+    /// Adjusted energy, weight, indexes, prices and evidence per interval, to recompute the bill; this reveals it too
     Positions,
+    /// What each adjustment has changed in each interval
+    Adjustments,
     /// Signed records; all links together reveal it too
     Records,
     /// Only the records that release 0.1.0 signed
@@ -91,7 +95,9 @@ pub fn write_statement(arguments: &StatementArguments, mut output: impl Write) -
         v1_view.is_some() || !entries.is_empty() || !is_complete,
         "{path}: nothing for {selection}; the ledger has intervals {first} to {last}"
     );
+    let history = read_adjusted_ledger(&reader, &intervals, Interval::MAX)?.history;
     let billed = BilledEntries {
+        history: &history,
         identity,
         entries: &entries,
         intervals,
@@ -146,6 +152,8 @@ pub fn write_export(arguments: &ExportArguments, output: impl Write) -> Result<(
         (reader.visit_entries(&intervals, |entries| has_entries |= !entries.is_empty()))
             .map(|()| has_entries)
     };
+    let read_history =
+        || read_adjusted_ledger(&reader, &intervals, Interval::MAX).map(|ledger| ledger.history);
     match arguments.content {
         Content::Months => {
             let mut saved = v1_view.map_or(Vec::new(), |view| view.list_saved_amounts());
@@ -165,11 +173,14 @@ pub fn write_export(arguments: &ExportArguments, output: impl Write) -> Result<(
                 write_chunk(&export::build_interval_rows(identity, &entries, &intervals))
             })?)
         }),
-        Content::Positions => stream_rows(format, output, |write_chunk| {
-            Ok(reader.visit_entries(&intervals, |entries| {
-                write_chunk(&export::build_position_rows(identity, &entries, &intervals))
-            })?)
-        }),
+        Content::Positions => {
+            let rows = export::build_position_rows(identity, &read_history()?, &intervals);
+            Ok(write_rows(&rows, format, output)?)
+        }
+        Content::Adjustments => {
+            let rows = export::build_adjustment_rows(identity, &read_history()?, &intervals);
+            Ok(write_rows(&rows, format, output)?)
+        }
         Content::Records if has_entries()? => {
             if v1_view.is_some_and(|view| !view.is_empty()) {
                 log::warn!(

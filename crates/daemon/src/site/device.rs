@@ -35,6 +35,9 @@ pub struct DeviceArguments {
     /// The direction of a positive power reading, from the meter or else from the battery
     #[arg(long, value_name = "SIGN", default_value = "discharge-positive")]
     meter_sign: PowerSign,
+    /// Read the charge register as discharged energy and vice versa, from the meter or else from the battery
+    #[arg(long)]
+    exchange_energy_registers: bool,
 }
 
 impl DeviceArguments {
@@ -50,7 +53,8 @@ impl DeviceArguments {
             host: Some(self.battery.clone()),
             unit_id: self.battery_unit,
             description: (description.with_setpoint_sign(self.battery_sign))
-                .with_power_sign(self.meter_sign),
+                .with_power_sign(self.meter_sign)
+                .with_exchanged_energy(self.exchange_energy_registers),
         };
         let build_meter = |address: &str| -> Result<_> {
             Ok(DeviceAddress {
@@ -58,7 +62,8 @@ impl DeviceArguments {
                 host: Some(address.to_owned()),
                 unit_id: self.meter_unit,
                 description: DeviceDescription::load(&self.meter_device)?
-                    .with_power_sign(self.meter_sign),
+                    .with_power_sign(self.meter_sign)
+                    .with_exchanged_energy(self.exchange_energy_registers),
             })
         };
         let meter = self.meter.as_deref().map(build_meter).transpose()?;

@@ -1,5 +1,6 @@
 //! `nexbridge site`.
 
+mod adjust;
 mod commission;
 mod device;
 mod idle;
@@ -34,6 +35,8 @@ enum Command {
     Commission(commission::Arguments),
     /// Write 0 W to the battery of a site that has crashed. It accepts the site's own options
     Idle(idle::Arguments),
+    /// Ask the treasurer to correct metered energy that is already saved, or file the approval
+    Adjust(Box<adjust::Arguments>),
     #[command(flatten)]
     Owner(owner::Command),
 }
@@ -44,6 +47,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(Command::Probe(arguments)) => probe::run(arguments),
         Some(Command::Commission(arguments)) => commission::run(arguments),
         Some(Command::Idle(arguments)) => idle::run(arguments),
+        Some(Command::Adjust(arguments)) => adjust::run(*arguments),
         Some(Command::Owner(command)) => owner::run(command),
         None => {
             let (serve, device) = (arguments.serve.zip(arguments.device))

@@ -1,10 +1,11 @@
 //! One member's position in a close, from its own claims and the headers alone.
 
+use super::approvals::list_filed_requests;
 use super::claim::{Claim, Disclosure};
 use super::defect::Defect;
 use super::evidence::Evidence;
 use super::terms::{Limit, PeriodTerms};
-use nexbridge_settlement::{Amount, Header, Interval, Period};
+use nexbridge_settlement::{AdjustmentRequest, Amount, Header, Interval, Period};
 
 /// A reading near the boundary of a period may hold energy of the neighboring interval.
 const BOUNDARY_INTERVAL_COUNT: u32 = 1;
@@ -26,6 +27,8 @@ pub(super) struct Account {
     pub unstated_start: Option<Interval>,
     /// The interval after the member's newest known receipt in the period, or 0.
     pub filed_end: Interval,
+    /// The approved adjustments that the member's amount includes.
+    pub approved_requests: Vec<AdjustmentRequest>,
 }
 
 /// The members' accounts of a period, or of a month of release 0.1.0.
@@ -123,12 +126,25 @@ impl Account {
             v1_saved,
             v1_omitted,
         ];
+        let requests = list_filed_requests(evidence, enrollment.site, &claim);
+        let unknown_approval = requests
+            .as_ref()
+            .err()
+            .copied()
+            .filter(|_| !terms.is_accepted);
+        self.approved_requests = requests.unwrap_or_default();
+        let approved: Amount = self
+            .approved_requests
+            .iter()
+            .map(|request| request.amount)
+            .sum();
         let rejection = match (claim.disclosure, migrated) {
             (Disclosure::Absent, _) => Some(Defect::Missing),
             (Disclosure::Contradicted, _) => Some(Defect::Contradicted),
             (Disclosure::Opened, Err(defect)) => Some(defect),
-            (Disclosure::Opened, Ok(_)) => (!is_within_rating(terms, opened, stated_share))
-                .then_some(Defect::BeyondRating)
+            (Disclosure::Opened, Ok(_)) => unknown_approval
+                .or((!is_within_rating(terms, opened, stated_share - approved))
+                    .then_some(Defect::BeyondRating))
                 .or(terms.find_wrong_weight(&claims).map(Defect::WrongWeight))
                 .or(terms.find_lost_receipts(&claim).map(Defect::LostReceipts)),
         };
@@ -169,7 +185,7 @@ impl Account {
     }
 }
 
-/// A position plus its share is what the member claims to have metered.
+/// A position plus its share, and without the approved adjustments, is what the member claims to have metered.
 fn is_within_rating(terms: &PeriodTerms, opened: [Amount; 4], covered_share: Amount) -> bool {
     let mut limit =
         terms.compute_meter_limit(count_intervals(terms.header) + BOUNDARY_INTERVAL_COUNT);

@@ -4,7 +4,8 @@ use crate::keys::FleetKeys;
 use crate::supplement::Supplement;
 use crate::v1::MonthlyStatement;
 use nexbridge_settlement::{
-    Acknowledgement, Amount, Certified, ChainStart, Commitment, Header, Opening, Period, Sequence,
+    Acknowledgement, Amount, ApprovalChain, Certified, ChainStart, Commitment, Header, Opening,
+    Period, Sequence,
 };
 use nexbridge_types::NodeId;
 
@@ -33,6 +34,7 @@ pub(super) struct Claim {
     /// The lowest and the highest weight with which the member has computed `net`, if it states them.
     pub weights_kwh: Option<[u32; 2]>,
     pub chain_start: Option<ChainStart>,
+    pub approvals: ApprovalChain,
     /// The gateways' commitment to `net`, if there is a receipt.
     pub period_sum: Option<Commitment>,
     /// Only in a file of release 0.2.0.

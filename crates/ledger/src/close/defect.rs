@@ -1,7 +1,7 @@
 //! Why a member's position is not its final one.
 
 use super::Status;
-use nexbridge_settlement::Interval;
+use nexbridge_settlement::{ApprovalId, Interval};
 
 /// The order is that of severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -56,6 +56,10 @@ pub(super) enum Defect {
         "has begun its receipts anew after a rebuild of the log, so it may have lost those before interval {0}; --accept bills what it states now"
     )]
     LostReceipts(Interval),
+    #[error(
+        "has filed adjustment {0:08x}, whose approval is not among those of `ledger approve`; pass --approvals, or --accept pays it anyway"
+    )]
+    UnknownApproval(ApprovalId),
     #[error("states an amount that is not the sum of its receipts")]
     Contradicted,
     #[error("claims more than its rating allows in this time, so its amount is withheld")]
@@ -80,6 +84,7 @@ impl Defect {
             | Self::UnknownV1Share
             | Self::WrongWeight(_)
             | Self::LostReceipts(_)
+            | Self::UnknownApproval(_)
             | Self::Contradicted => Status::Disputed,
             Self::BeyondRating | Self::WithheldOnRequest => Status::Withheld,
         }

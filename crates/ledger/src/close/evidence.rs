@@ -3,12 +3,14 @@
 use super::CloseOptions;
 use super::claim::{Claim, Disclosure, Item, NOT_CERTIFIED, build_claim};
 use super::files::read_statement_file;
+use crate::adjustment::{check_approval, read_register};
 use crate::keys::FleetKeys;
 use crate::selection::Selection;
 use crate::supplement::{LedgerEnd, MigrationStatement, Supplement, UnfiledSpan};
 use crate::v1::{LinkEnd, MigrationState, MonthlyStatement};
 use nexbridge_settlement::{
-    AcknowledgedReceipt, Acknowledgement, Certified, Header, Interval, LinkRecord, Period,
+    AcknowledgedReceipt, Acknowledgement, AdjustmentRequest, Approval, ApprovalId, Certified,
+    Header, Interval, LinkRecord, Period,
 };
 use nexbridge_types::{Manifest, NodeId, SecretKey, Signed};
 use rayon::prelude::*;
@@ -23,6 +25,7 @@ pub struct Evidence<'a> {
     pub(super) omitted_headers: BTreeMap<Period, Header>,
     pub(super) interval_headers: BTreeMap<Interval, Header>,
     pub(super) claims: BTreeMap<(NodeId, Period), Vec<Claim>>,
+    pub(super) approved_requests: BTreeMap<(NodeId, ApprovalId), AdjustmentRequest>,
     pub(super) ledger_ends: BTreeMap<NodeId, LedgerEnd>,
     /// Those of all files of each site, not only of the newest.
     pub(super) unfiled_spans: BTreeMap<NodeId, Vec<UnfiledSpan>>,
@@ -82,6 +85,7 @@ impl<'a> Evidence<'a> {
             v1_statements: BTreeMap::new(),
             omitted_headers: BTreeMap::new(),
             interval_headers: BTreeMap::new(),
+            approved_requests: BTreeMap::new(),
             ledger_ends: BTreeMap::new(),
             unfiled_spans: BTreeMap::new(),
             next_intervals: BTreeMap::new(),
@@ -110,6 +114,25 @@ impl<'a> Evidence<'a> {
         };
         let results = paths.par_iter().map(|path| read_items(path.as_ref()));
         self.add_results(results.collect())
+    }
+
+    /// Adds the approvals in `directory`, and returns why each other file was ignored.
+    pub fn add_approvals(&mut self, directory: &Path) -> Vec<String> {
+        let mut add_approval = |signed: Signed<Approval>| {
+            let key = (signed.value.request.site, signed.value.request.compute_id());
+            check_approval(&signed, self.keys)
+                .map_err(|error| format!("approval {:08x} of site {}: {error}", key.1, key.0))?;
+            self.approved_requests.insert(key, signed.value.request);
+            Ok(())
+        };
+        (read_register(directory).into_iter())
+            .filter_map(|file| {
+                file.map_err(|error| error.to_string())
+                    .and_then(&mut add_approval)
+                    .err()
+            })
+            .map(|reason| format!("{reason}; it is ignored"))
+            .collect()
     }
 
     /// Adds the gateways' newest header of every period, which show where each one starts.
@@ -444,6 +467,10 @@ fn build_log_claim(
     let claim = Claim {
         is_final: receipt.is_final,
         chain_start: opened.as_ref().and_then(|opened| opened.chain_start),
+        approvals: opened
+            .as_ref()
+            .map(|opened| opened.approvals)
+            .unwrap_or_default(),
         weights_kwh: opened.and_then(|opened| opened.weights_kwh),
         ..build_claim(keys, acknowledgement, saved.headers.last(), opening)?
     };

@@ -99,6 +99,14 @@ fn check_statement(
         }
         let claim = Claim {
             is_final: stated.is_final,
+            approvals: (statement.supplement.as_ref())
+                .and_then(|supplement| {
+                    supplement
+                        .approvals
+                        .get(&acknowledgement.value.period)
+                        .copied()
+                })
+                .unwrap_or_default(),
             chain_start: statement.supplement.as_ref().and_then(|supplement| {
                 supplement
                     .chain_starts

@@ -10,7 +10,7 @@ use super::settled::{
     Adjustment, compute_basis, find_adjustment, keep_settled_rounding, resolve_basis,
 };
 use crate::money::{Cents, divide_by_weight, round_keeping_sum};
-use nexbridge_settlement::{Header, Interval, Period};
+use nexbridge_settlement::{AdjustmentRequest, Header, Interval, Period};
 use nexbridge_types::NodeId;
 use serde::{Serialize, Serializer};
 use std::collections::{BTreeMap, BTreeSet};
@@ -86,6 +86,8 @@ pub struct Closing {
     pub problems: Vec<String>,
     /// Names an unfinished period, and earlier ones that `--previous` omits.
     pub note: Option<String>,
+    /// The approved adjustments that the members have filed in this time.
+    pub approved_requests: Vec<AdjustmentRequest>,
 }
 
 /// Returns each member's position and its part of the pool, both exact.
@@ -180,6 +182,9 @@ pub(super) fn build_closing(
         lines: Vec::new(),
         problems,
         note: coverage.note,
+        approved_requests: (parts.iter().flat_map(|part| &part.accounts))
+            .flat_map(|account| account.approved_requests.iter().rev().cloned())
+            .collect(),
     };
     for (index, &site) in sites.iter().enumerate() {
         let mut line = Line::new(Some(site), is_final, scope);

@@ -5,6 +5,7 @@
 //! when the treasurer gives up waiting.
 
 mod account;
+mod approvals;
 mod basis;
 mod claim;
 mod coverage;

@@ -15,7 +15,9 @@ use crate::error::ErrorKind;
 use crate::v1;
 use nexbridge_migration::ledger::{Summary, read_summary};
 use nexbridge_settlement::store::ReplicaKey;
-use nexbridge_settlement::{Entry, FleetId, Reading, Sample, Schedule, decode, encode, version_2};
+use nexbridge_settlement::{
+    Entry, FleetId, Reading, Sample, Schedule, decode, earlier_releases, encode,
+};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{NodeId, NodeManifest};
 use rusqlite::{Connection, Params};
@@ -25,8 +27,8 @@ use serde::{Deserialize, Serialize};
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
 /// Version 1 has the tables that [`v1`] reads. Later ones add [`SCHEMA`], and only append lost rows to those.
 /// Version 2 lacks `replicas`. From version 3 on, `application_id` repeats the number, so that a
-/// damaged one is not taken for a later one.
-const SCHEMA_VERSION: i32 = 3;
+/// damaged one is not taken for a later one. Version 4 has the same tables, and values that release 0.3.0 would take for corrupt.
+const SCHEMA_VERSION: i32 = 4;
 /// It adds a column to `saved`, with the first entry of the test level. See [`nexbridge_types::Level::is_test`].
 const TEST_SCHEMA_VERSION: i32 = SCHEMA_VERSION + 1;
 const MAX_SCHEMA_VERSION: i32 = if nexbridge_types::level::IS_TEST_BUILD {
@@ -168,8 +170,8 @@ fn encode_value(value: &impl Serialize) -> Vec<u8> {
 
 /// A type that a column holds.
 trait StoredValue: DeserializeOwned {
-    /// Decodes what release 0.2.0 stored, if that differs. No value decodes in both ways.
-    fn decode_version_2(_bytes: &[u8]) -> Option<Self> {
+    /// Decodes what an earlier release stored, if that differs. No value decodes in both ways.
+    fn decode_earlier_release(_bytes: &[u8]) -> Option<Self> {
         None
     }
 }
@@ -179,14 +181,14 @@ impl StoredValue for Entry {}
 impl StoredValue for (ReplicaKey, Vec<u8>) {}
 
 impl StoredValue for Reading {
-    fn decode_version_2(bytes: &[u8]) -> Option<Self> {
-        version_2::decode_reading(bytes)
+    fn decode_earlier_release(bytes: &[u8]) -> Option<Self> {
+        earlier_releases::decode_reading(bytes)
     }
 }
 
 impl StoredValue for Sample {
-    fn decode_version_2(bytes: &[u8]) -> Option<Self> {
-        version_2::decode_sample(bytes)
+    fn decode_earlier_release(bytes: &[u8]) -> Option<Self> {
+        earlier_releases::decode_sample(bytes)
     }
 }
 
@@ -195,7 +197,7 @@ fn decode_value<T: StoredValue>(bytes: &[u8]) -> Option<T> {
     if !blake3::hash(content).as_bytes().starts_with(checksum) {
         return None;
     }
-    decode(content).or_else(|| T::decode_version_2(content))
+    decode(content).or_else(|| T::decode_earlier_release(content))
 }
 
 /// Decodes the first column of each row.

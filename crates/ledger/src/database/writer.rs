@@ -84,9 +84,11 @@ impl LedgerWriter {
             state.undated_sample = query_values(&connection, query, [])?.pop();
             state.gaps = list_gaps(&connection)?;
         }
-        if contents.version >= SCHEMA_VERSION {
+        if connection.table_exists(None, "replicas")? {
             let replicas = query_values(&connection, "SELECT bytes FROM replicas", [])?;
             state.replicas = replicas.into_iter().collect();
+        }
+        if contents.version >= SCHEMA_VERSION {
             writer.stored_owner = contents.owner;
         }
         state.is_restored = contents.is_restored;

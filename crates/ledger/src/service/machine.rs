@@ -2,10 +2,11 @@
 
 use super::WaitForDispatch;
 use super::store::Job;
+use crate::adjustment::APPROVAL_FILE_NAME;
 use nexbridge_migration::ledger::recovery;
 use nexbridge_settlement::store::StoreResponse;
-use nexbridge_settlement::{Interval, SiteSettlement};
-use nexbridge_types::{Instant, NodeId, Service, ServiceEvent, ServiceOutput};
+use nexbridge_settlement::{Approval, Interval, SiteSettlement};
+use nexbridge_types::{Instant, NodeId, RoundReport, Service, ServiceEvent, ServiceOutput, Signed};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -38,11 +39,29 @@ impl TimedEvent {
     }
 }
 
+/// Restates the times in `event` for an instant that is `delay` after its own. The node's thread may stall before it
+/// sends an event, while this one goes on.
+fn delay_event(event: &mut ServiceEvent, delay: Duration) {
+    match event {
+        ServiceEvent::Battery(Some(reading)) => reading.latency += delay,
+        ServiceEvent::Round(RoundReport {
+            fleet_time: Some(time),
+            ..
+        })
+        | ServiceEvent::TimeEstimate(time) => {
+            time.0 += delay.as_millis() as u64;
+        }
+        _ => {}
+    }
+}
+
 pub(super) enum Input {
     Event(Box<TimedEvent>),
     Stored(Box<StoreResponse>),
     /// A job of the recovery has ended, with these outputs.
     Recovered(Vec<ServiceOutput>),
+    /// The owner has submitted it.
+    Approval(Box<Signed<Approval>>),
     Stop,
 }
 
@@ -116,8 +135,8 @@ impl MachineThread {
         loop {
             (self.wait_for_dispatch)();
             // A timeout must not overtake the events that precede it, so those in the queue go first.
-            // Besides them, the queue holds at most a store response and `Input::Stop`.
-            for _ in 0..self.queued_event_count.load(Ordering::Relaxed) + 2 {
+            // Besides them, the queue holds at most a store response, an approval and `Input::Stop`.
+            for _ in 0..self.queued_event_count.load(Ordering::Relaxed) + 3 {
                 match self.inputs.try_recv() {
                     Ok(input) => self.handle_input(&mut progress, input),
                     Err(TryRecvError::Empty) => break,
@@ -140,12 +159,13 @@ impl MachineThread {
     fn handle_input(&mut self, progress: &mut Progress, input: Input) {
         match input {
             // An event keeps the node's time, because that dates a meter reading.
-            Input::Event(timed) => {
+            Input::Event(mut timed) => {
                 self.queued_event_count.fetch_sub(1, Ordering::Relaxed);
                 if timed.clock.node_time >= progress.clock.node_time {
                     progress.clock = timed.clock;
                 }
                 progress.now = progress.now.max(timed.clock.node_time);
+                delay_event(&mut timed.event, progress.now - timed.clock.node_time);
                 self.settlement.handle_event(progress.now, &timed.event);
                 if let Some((peer, event)) = recovery::Event::from_service_event(&timed.event) {
                     progress
@@ -160,6 +180,13 @@ impl MachineThread {
             Input::Stored(response) => {
                 (progress.is_store_busy, progress.store_warning_time) = (false, None);
                 (self.settlement).handle_store_response(progress.now, *response);
+            }
+            Input::Approval(approval) => {
+                if !self.settlement.set_approval(*approval) {
+                    log::error!(
+                        "{APPROVAL_FILE_NAME} is ignored: the treasurer has not signed it for this site and its rating"
+                    );
+                }
             }
             Input::Stop => {
                 progress.is_stopping = true;

@@ -4,6 +4,7 @@ use super::WaitForDispatch;
 use super::log_replicas::{read_replicas, write_replicas};
 use super::machine::Input;
 use super::scrubber::Scrubber;
+use crate::adjustment::{APPROVAL_FILE_NAME, read_signed_file};
 use crate::database::{LEDGER_FILE_NAME, LedgerWriter, Owner, repair_ledger};
 use crate::error::ErrorKind;
 use crate::saved_trace::append_saved_entries;
@@ -41,7 +42,15 @@ impl StoreThread {
     pub fn run(mut self) -> Option<()> {
         let mut writer = None;
         let mut response = Input::Stored(Box::new(self.retry_request(&mut writer, None)?));
+        let mut known_approval = None;
         loop {
+            // The site writes at least every 10 s.
+            let approval = read_signed_file(&self.directory.join(APPROVAL_FILE_NAME), "").ok();
+            if let Some(approval) = approval.filter(|found| known_approval.as_ref() != Some(found))
+            {
+                known_approval = Some(approval.clone());
+                (self.respond)(Input::Approval(Box::new(approval)));
+            }
             (self.respond)(response);
             let job = self.requests.recv().ok()?;
             (self.wait_for_dispatch)();

@@ -29,7 +29,7 @@ impl MigrationState {
         // Release 0.1.0 stored no charge level.
         let has_taken_over = balance != Amount::ZERO
             || (sample.charge == MaskedCharge::default()
-                && sample.registers != Registers::default());
+                && sample.get_values() != Registers::default());
         let first_entries = reader.read_entries(&(opening.interval..=opening.interval))?;
         let first_header =
             (first_entries.iter()).find_map(|opened| Some(opened.entry.headers.first()?.value));
@@ -71,7 +71,7 @@ impl MigrationState {
             return Ok(Self::Complete);
         }
         // Positive if no receipt bills this energy, and negative if the first one bills it a second time.
-        let metered = sample.registers - migration.last_sample.registers;
+        let metered = sample.get_values() - migration.last_sample.get_values();
         let is_metered_known = if has_taken_over {
             let billed = (first_entries.iter()).find_map(|opened| opened.statement.metered.first());
             let repeated = Registers::default() - metered;

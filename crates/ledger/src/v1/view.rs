@@ -4,9 +4,7 @@ use crate::error::ErrorKind;
 use nexbridge_migration::ledger::{
     Chain, Entry, FlowRecord, SignedRecord, Statement, Summary, visit_entries,
 };
-use nexbridge_settlement::{
-    Amount, Interval, Price, Registers, Sample, Schedule, store::Migration,
-};
+use nexbridge_settlement::{Amount, Interval, Price, Sample, Schedule, store::Migration};
 use nexbridge_types::FleetTime;
 use rusqlite::Connection;
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,16 +31,12 @@ pub(crate) fn build_migration(summary: &Summary, manifest_tariff: Price) -> Opti
     let tariff = record.map_or(manifest_tariff, |record| {
         Price(record.tariff_micros_per_kwh)
     });
-    let [discharged_wh, charged_wh] = sample.registers_wh;
     Some(Migration {
-        last_sample: Sample {
-            time: FleetTime(sample.time_ms),
-            registers: Registers {
-                discharged_wh,
-                charged_wh,
-            },
-            ..Sample::default()
-        },
+        last_sample: Sample::new(
+            FleetTime(sample.time_ms),
+            sample.registers_wh.into(),
+            Default::default(),
+        ),
         balance: Amount {
             energy_mwh,
             money_picos: tariff.compute_value(energy_mwh),

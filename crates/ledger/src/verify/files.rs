@@ -2,8 +2,9 @@
 
 use super::copies::{get_window_index, get_window_intervals};
 use super::lock;
-use super::site::SiteAudit;
+use super::site::{SiteAudit, describe_problem};
 use crate::LedgerReader;
+use crate::adjustment::read_adjusted_ledger;
 use crate::error::{ErrorKind, LedgerError};
 use crate::export::{ExportedRecords, Format, read_records};
 use crate::v1::{self, find_migration_problem};
@@ -181,11 +182,23 @@ fn check_ledger(
     }
     // The preceding receipt's acknowledgement has the weight of the first selected one.
     let start = intervals.start().saturating_sub(MAX_RECEIPT_INTERVAL_COUNT);
-    let (site, mut is_empty) = (reader.get_identity().site, true);
+    let (site, mut is_empty, mut has_adjustment) = (reader.get_identity().site, true, false);
     reader.visit_entries(&(start..=*intervals.end()), |entries| {
         is_empty &= entries.is_empty();
+        has_adjustment |= entries
+            .iter()
+            .any(|entry| !entry.list_adjustments().is_empty());
         audit.add_entries(site, &entries);
     })?;
+    if has_adjustment {
+        let problems = read_adjusted_ledger(&reader, &intervals, *intervals.end())?.problems;
+        audit
+            .findings
+            .problems
+            .extend(problems.into_iter().map(|(sequence, interval, error)| {
+                describe_problem((site, sequence), interval, &error.to_string())
+            }));
+    }
     audit.findings.holders.insert(site);
     if is_empty && v1_view.is_none_or(|view| view.is_empty()) && reader.has_gap(&intervals)? {
         return Ok(Some(

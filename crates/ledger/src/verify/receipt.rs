@@ -1,5 +1,6 @@
 //! The checks of one receipt: its signatures and its commitments.
 
+use crate::adjustment::check_approval;
 use crate::export::RecordRow;
 use crate::keys::FleetKeys;
 use crate::receipts::OpenedEntry;
@@ -83,6 +84,15 @@ pub(super) fn check_entry(
             ));
         }
     }
+    if let Some(approval) = &opened.statement.approval {
+        check_approval(approval, keys).map_err(|error| error.to_string())?;
+    }
+    let site = entry.receipt.value.site;
+    require(
+        (opened.list_adjustments().iter())
+            .all(|adjustment| keys.is_within_rating(site, adjustment)),
+        "an adjustment exceeds what the site's rating allows in its intervals",
+    )?;
     let amounts = opened.list_records().iter().map(|r| r.amount).collect();
     Ok(CheckedReceipt {
         weight_kwh: Some(opened.statement.weight_kwh),

@@ -45,6 +45,8 @@ pub struct Clearing {
     pub next_weight_revision: u64,
     pub final_sites: BTreeSet<u32>,
     pub chain_starts: BTreeMap<u32, ChainStart>,
+    /// The evidence and the adjustments that a site states, and what it records for them.
+    pub adjusted_statements: BTreeMap<u32, (Statement, Amount)>,
 }
 
 pub struct Books {
@@ -167,13 +169,18 @@ impl Books {
             } else {
                 self.get_weight_kwh(site)
             };
+            let (template, adjusted) = clearing
+                .adjusted_statements
+                .get(&site)
+                .cloned()
+                .unwrap_or_default();
             let mut statement = Statement {
                 weight_kwh,
                 metered: vec![metered],
                 chain_start: clearing.chain_starts.get(&site).copied(),
-                ..Statement::default()
+                ..template
             };
-            let mut residual = header.compute_position(weight_kwh, metered).amount;
+            let mut residual = header.compute_position(weight_kwh, metered).amount + adjusted;
             let peers = BTreeSet::from([1, site_count - 1].map(|step| (site + step) % site_count));
             let peers = peers
                 .into_iter()
@@ -232,6 +239,7 @@ impl Books {
             opening: total,
             weights_kwh: statement.period_weights_kwh,
             chain_start: statement.chain_start,
+            approvals: statement.approvals,
         };
         let sequence = self.entries[site as usize].len() as u32;
         let receipt = Receipt {

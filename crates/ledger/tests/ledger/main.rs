@@ -1,5 +1,6 @@
 //! The ledger file, and what owners, auditors and the treasurer derive from it.
 
+mod adjustments;
 mod books;
 mod close;
 mod completeness;

@@ -8,7 +8,7 @@ use nexbridge_ledger::supplement::UnfiledDetail;
 use nexbridge_ledger::{LEDGER_FILE_NAME, LedgerReader, Selection};
 use std::fs;
 
-fn format_csv(rows: &[impl serde::Serialize]) -> String {
+pub fn format_csv(rows: &[impl serde::Serialize]) -> String {
     let mut bytes = Vec::new();
     write_rows(rows, Format::Csv, &mut bytes).unwrap();
     String::from_utf8(bytes).unwrap()
@@ -26,6 +26,7 @@ fn bill_lists_each_interval_and_its_totals() {
     let billed = BilledEntries {
         identity: reader.get_identity(),
         entries: &reader.read_entries(&(0..=9)).unwrap(),
+        history: &Default::default(),
         intervals: 0..=9,
     };
     let bill = billed.build_bill(Selection::parse_month(MONTH).unwrap(), true);

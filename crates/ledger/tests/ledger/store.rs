@@ -17,6 +17,8 @@ pub fn build_reading(interval: u32, discharged_wh: i64) -> Reading {
         start: Sample::default(),
         end: Sample::default(),
         is_estimated: false,
+        integrated: Registers::default(),
+        corrections: Default::default(),
         metered: Registers {
             discharged_wh,
             charged_wh: 0,

@@ -47,7 +47,7 @@ fn verify_files(
     audit.check_files(paths).unwrap()
 }
 
-fn verify_ledgers(books: &Books) -> Findings {
+pub fn verify_ledgers(books: &Books) -> Findings {
     verify_files(
         books,
         &[0, 1, 2, 3].map(|site| write_ledger(books, site)),

@@ -1,12 +1,15 @@
-//! A ledger's entries as the rows of `records.csv`, `statements.csv`, `headers.csv` and `saves.csv`.
+//! A ledger's entries as the rows of `records.csv`, `statements.csv`, `adjustments.csv`, `headers.csv` and `saves.csv`.
 
 mod decimal;
 
 pub use decimal::Decimal;
 
-use crate::{Amount, Counterparty, Entry, Header, Interval, Period, Statement};
+use crate::{
+    AdjustmentCause, Amount, Counterparty, Entry, Header, History, Interval, Period, Statement,
+};
 use nexbridge_types::NodeId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::collections::BTreeMap;
 use std::fmt;
 
 pub type WattHours = Decimal<3>;
@@ -65,19 +68,35 @@ pub struct RecordRow {
 
 pub const MIGRATION_CLEARING: u8 = u8::MAX;
 
-/// A site's position in one interval.
+/// A site's position in one interval, with the adjustments of later receipts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatementRow {
     pub site_id: NodeId,
     pub interval: Interval,
     pub metered_wh: WattHours,
     pub fair_share_wh: WattHours,
-    /// The balance after the records of this interval. It is zero unless a later one's receipt covers it.
+    /// The balance after the records of this interval. It is zero unless a later receipt covers or adjusts this or an earlier interval.
     pub carried_wh: WattHours,
     pub throughput_wh: WattHours,
     pub fair_throughput_wh: WattHours,
     /// Due to the site for this interval.
     pub money: Money,
+}
+
+/// What one adjustment has changed in the [`StatementRow`] of `interval`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdjustmentRow {
+    pub site_id: NodeId,
+    pub interval: Interval,
+    /// That of the records that hold the adjustment.
+    pub filing_interval: Interval,
+    pub cause: AdjustmentCause,
+    pub discharged_wh: i64,
+    pub charged_wh: i64,
+    /// The value of that energy, plus `rounding`.
+    pub money: Money,
+    /// What the division of the adjustment into whole watt-hours has left.
+    pub rounding: Money,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -116,32 +135,47 @@ pub struct SaveRow {
 pub struct LedgerRows {
     pub records: Vec<RecordRow>,
     pub statements: Vec<StatementRow>,
+    pub adjustments: Vec<AdjustmentRow>,
     pub headers: Vec<HeaderRow>,
     pub saves: Vec<SaveRow>,
 }
 
 impl LedgerRows {
-    /// `time_s` is when the entry was stored as saved. An unreadable entry has no rows.
-    pub fn add_entry(&mut self, entry: &Entry, time_s: Option<f64>) {
-        let Some(statement) = entry.open_statement() else {
-            return;
-        };
-        for record in list_record_rows(entry, &statement) {
-            self.records.push(record);
-            self.saves.push(SaveRow { time_s, record });
+    /// `entries` are those of one site, each with the time at which it was stored as saved. An unreadable entry has no rows.
+    pub fn from_entries<'a>(entries: impl IntoIterator<Item = (&'a Entry, Option<f64>)>) -> Self {
+        let (mut rows, mut history) = (Self::default(), History::default());
+        // By the last interval of each receipt.
+        let mut recorded = BTreeMap::new();
+        let mut site_id = NodeId(0);
+        for (entry, time_s) in entries {
+            let Some(statement) = entry.open_statement() else {
+                continue;
+            };
+            site_id = entry.receipt.value.site;
+            for record in list_record_rows(entry, &statement) {
+                rows.records.push(record);
+                rows.saves.push(SaveRow { time_s, record });
+            }
+            rows.headers.extend(
+                entry
+                    .headers
+                    .iter()
+                    .map(|header| HeaderRow::from(header.value)),
+            );
+            if let Some(interval) = entry.receipt.value.get_last_interval() {
+                let records = entry.list_records(&statement);
+                recorded.insert(interval, records.iter().map(|record| record.amount).sum());
+            }
+            // An adjustment that this refuses is missing from the statements, whose balance then shows it.
+            history.add_entry(entry, &statement).ok();
         }
         let mut balance = Amount::ZERO;
-        for (header, position) in entry.list_positions(&statement) {
-            balance += position.amount;
-            if entry.receipt.value.get_last_interval() == Some(header.interval) {
-                balance -= (entry.list_records(&statement).iter())
-                    .map(|record| record.amount)
-                    .sum();
-            }
-            self.headers.push(header.into());
-            self.statements.push(StatementRow {
-                site_id: entry.receipt.value.site,
-                interval: header.interval,
+        for adjusted in history.iterate_intervals(..) {
+            let (interval, position) = (adjusted.header.interval, adjusted.compute_position());
+            balance += position.amount - recorded.remove(&interval).unwrap_or_default();
+            rows.statements.push(StatementRow {
+                site_id,
+                interval,
                 metered_wh: Decimal(position.metered_mwh.into()),
                 fair_share_wh: Decimal(position.fair_share_mwh.into()),
                 carried_wh: Decimal(balance.energy_mwh.into()),
@@ -149,13 +183,26 @@ impl LedgerRows {
                 fair_throughput_wh: Decimal(position.fair_throughput_mwh.into()),
                 money: Decimal(position.amount.money_picos),
             });
+            rows.adjustments
+                .extend(adjusted.parts.iter().map(|part| AdjustmentRow {
+                    site_id,
+                    interval,
+                    filing_interval: part.filing_interval,
+                    cause: part.cause,
+                    discharged_wh: part.energy.discharged_wh,
+                    charged_wh: part.energy.charged_wh,
+                    money: Decimal(adjusted.compute_part_amount(part).money_picos),
+                    rounding: Decimal(part.rounding_picos),
+                }));
         }
+        rows
     }
 
     /// Adds the rows of a ledger at the end of a run.
     pub fn add_ledger(&mut self, mut other: Self) {
         self.records.append(&mut other.records);
         self.statements.append(&mut other.statements);
+        self.adjustments.append(&mut other.adjustments);
         self.add_lost_ledger(other);
     }
 

@@ -1,15 +1,16 @@
 //! A site's durable state: its newest acknowledged receipt, the pending one, and the readings since.
 
 use super::checkpoint::Checkpoint;
+use super::corrections::{build_estimate_mask, extend_chain, state_reading};
 use super::draft::Draft;
-use super::recorder::{Recorder, is_undivided};
+use super::recorder::Recorder;
 use crate::store::{Gap, Migration, StoreRequest, StoredState};
 use crate::{
-    AcknowledgedReceipt, Acknowledgement, Amount, Certified, ChainStart, Entry, Header, Interval,
-    Opening, Reading, Receipt, Sample, Schedule, SealedStatement, Sequence, Statement,
+    AcknowledgedReceipt, Acknowledgement, Amount, Approval, Certified, ChainStart, Entry, Header,
+    Interval, Opening, Reading, Receipt, Sample, Schedule, SealedStatement, Sequence, Statement,
     StatementKey, merge_weight_ranges,
 };
-use nexbridge_meter::{ChargeMask, Limits, MAX_READING_GAP_MS, build_sample};
+use nexbridge_meter::{ChargeMask, Limits, MeterFault, build_sample};
 use nexbridge_types::{BatteryReading, FleetTime, MeterSource, Signed};
 
 struct SavedReceipt {
@@ -17,7 +18,7 @@ struct SavedReceipt {
     entry: Entry,
     /// `None` if the statement cannot be decrypted, and the neighbors have not returned its checkpoint.
     checkpoint: Option<Checkpoint>,
-    has_estimate: bool,
+    ends_with_estimate: bool,
 }
 
 impl SavedReceipt {
@@ -36,7 +37,9 @@ impl SavedReceipt {
             checkpoint: statement
                 .as_ref()
                 .map(|statement| Checkpoint::new(entry, statement)),
-            has_estimate: statement.is_some_and(|statement| statement.estimated_intervals != 0),
+            ends_with_estimate: statement.is_some_and(|statement| {
+                statement.is_estimated(statement.metered.len().saturating_sub(1))
+            }),
         }
     }
 }
@@ -56,8 +59,6 @@ pub(super) struct Account {
     lost_sequence: Option<Sequence>,
     /// `None` until there is a sample to start from.
     pub recorder: Option<Recorder>,
-    /// Whether the meter has been read since it started from a stored sample, and since the last pause.
-    pub is_meter_current: bool,
     /// The unacknowledged readings of earlier processes that the neighbors have returned.
     pub restored_readings: Vec<Reading>,
     migration: Option<Migration>,
@@ -98,7 +99,6 @@ impl Account {
             recorder: start.map(|(sample, interval)| {
                 Recorder::new(sample, interval, &state.readings, schedule, limits)
             }),
-            is_meter_current: false,
             restored_readings: Vec::new(),
             migration: state.migration,
             is_restored: state.is_restored,
@@ -172,6 +172,15 @@ impl Account {
             .map(|reading| reading.interval)
     }
 
+    /// Returns the open interval if it has ended by `time`, the store has lost readings, and the battery has given none since.
+    pub fn find_unread_interval(&self, time: FleetTime) -> Option<Interval> {
+        let recorder = self
+            .recorder
+            .as_ref()
+            .filter(|_| self.has_lost_readings && !self.is_meter_current())?;
+        Some(recorder.get_open_interval()).filter(|open| *open < self.schedule.get_interval(time))
+    }
+
     pub fn may_lack_readings(&self) -> bool {
         self.has_lost_readings || self.find_undivided_interval().is_some()
     }
@@ -190,25 +199,15 @@ impl Account {
 
     pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading) {
         let charge = self.charge_mask.mask_charge(reading.charge);
-        let (limits, sample) = (self.limits, build_sample(time, reading, charge));
-        self.start_recorder(sample);
-        let is_late = self.has_closed_outage_start();
-        let (schedule, is_after_gap) = (self.schedule, !self.is_meter_current);
-        let recorder = self.start_recorder(sample);
-        let increase = recorder.handle_reading(time, reading, charge, limits);
-        let interval = recorder.get_open_interval();
-        if is_late || is_after_gap && is_undivided(schedule, interval, time, increase, limits) {
-            recorder.mark_as_estimated(interval);
-        }
-        self.is_meter_current = true;
+        let limits = self.limits;
+        (self.start_recorder(build_sample(time, reading, charge)))
+            .handle_reading(time, reading, charge, limits);
     }
 
-    /// Whether the interval in which the battery stopped answering was closed without the outage's energy.
-    pub fn has_closed_outage_start(&self) -> bool {
-        let open = (self.recorder.as_ref()).and_then(|recorder| recorder.get_readings().last());
-        open.is_some_and(|open| {
-            open.end.time.0 + MAX_READING_GAP_MS < self.schedule.get_start_time(open.interval).0
-        })
+    pub fn is_meter_current(&self) -> bool {
+        self.recorder
+            .as_ref()
+            .is_some_and(Recorder::is_meter_current)
     }
 
     /// Returns the recorder, which starts from `sample` if there is none.
@@ -222,56 +221,45 @@ impl Account {
         })
     }
 
-    pub fn has_read_meter(&self) -> bool {
-        let newest = self
-            .recorder
-            .as_ref()
-            .and_then(|recorder| recorder.get_readings().last());
-        newest.is_some_and(|reading| reading.end.meter.id.source != MeterSource::Absent)
-    }
-
     /// Returns how long the energy registers have been seen to withhold a count. It is zero for prompt ones.
     pub fn get_refresh_period_ms(&self) -> u64 {
-        let newest = (self.recorder.as_ref()).and_then(|recorder| recorder.get_readings().last());
-        newest.map_or(0, |reading| {
-            u64::from(reading.end.meter.refresh_period_s) * 1_000
+        (self.recorder.as_ref()).map_or(0, |recorder| {
+            u64::from(recorder.get_open_reading().end.refresh_period_s) * 1_000
         })
     }
 
     /// Lets a site whose battery has never answered file the share that it owes.
     pub fn start_without_meter(&mut self, time: FleetTime) {
-        let mut sample = Sample {
+        self.start_recorder(Sample {
             time,
+            meter_id: MeterSource::Absent.into(),
             ..Sample::default()
-        };
-        sample.meter.id = MeterSource::Absent.into();
-        self.start_recorder(sample);
+        });
     }
 
     /// Returns what the owner should know about the meter, for this interval and the last saved one.
     pub fn describe_meter_fault(&self) -> Option<&'static str> {
-        let readings = self.recorder.as_ref()?.get_readings();
-        let state = readings.last()?.end.meter;
-        let is_estimated = readings
-            .iter()
-            .rev()
-            .take(2)
+        let recorder = self.recorder.as_ref()?;
+        let sample = recorder.get_open_reading().end;
+        let is_estimated = (recorder.get_readings().iter().rev().take(2))
             .any(|reading| reading.is_estimated)
-            || self.saved.as_ref().is_some_and(|saved| saved.has_estimate);
-        if state.is_miscounting.contains(&true) {
-            Some(
-                "an energy register counts at a wrong rate, so the bill estimates its energy from the power readings; check its scale factor and sign",
-            )
-        } else if is_estimated && state.is_reversed {
-            Some(
-                "the meter counts discharge as charge and vice versa, so the bill exchanges its two energy registers; it marks recent energy as an estimate",
-            )
-        } else if is_estimated && state.id.source != MeterSource::Integrator {
-            Some(
-                "the energy registers were unreadable, stalled or inconsistent, so the bill estimates that energy or its interval",
-            )
-        } else {
-            state.is_reversed.then_some("the meter counts discharge as charge and vice versa, so the bill exchanges its two energy registers")
+            || self
+                .saved
+                .as_ref()
+                .is_some_and(|saved| saved.ends_with_estimate);
+        match recorder.find_meter_fault() {
+            Some(MeterFault::Discrepancy) => Some(
+                "the energy registers count something else than the power readings show, and are billed; check their scale factor and direction, and correct the bill with `site adjust`",
+            ),
+            Some(MeterFault::Outage) => Some(
+                "an energy register has no usable value, so the bill estimates its energy from the power readings; the register's return adjusts that",
+            ),
+            None if is_estimated && sample.meter_id.source != MeterSource::Integrator => Some(
+                "the energy registers were reset, replaced or inconsistent, so the bill marks recent energy as an estimate; `site adjust` can correct it",
+            ),
+            None => sample.orientation.is_exchanged().then_some(
+                "the meter counts discharge as charge and vice versa, so the bill exchanges its two energy registers",
+            ),
         }
     }
 
@@ -283,8 +271,7 @@ impl Account {
                 recorder.get_billed_sample(),
                 recorder.get_readings()[0].interval,
             );
-            self.is_meter_current &=
-                recorder.rebase(billed, next_interval, &self.restored_readings, self.limits);
+            recorder.rebase(billed, next_interval, &self.restored_readings, self.limits);
         }
     }
 
@@ -301,10 +288,31 @@ impl Account {
         Some(Draft::new_opening(recorder.get_billed_sample(), balance))
     }
 
-    /// `headers` follow the newest acknowledged receipt. Returns `None` if the registers are unknown.
+    /// Returns the positions of the intervals of `headers`, which follow the newest acknowledged receipt, from the readings so far.
+    pub fn compute_balance(&self, headers: &[Header]) -> Option<Amount> {
+        let (weight_kwh, recorder) = (
+            self.get_acknowledgement()?.next_weight_kwh,
+            self.recorder.as_ref()?,
+        );
+        let compute_amount = |header: &Header| {
+            let reading =
+                (recorder.get_readings().iter()).find(|found| found.interval == header.interval);
+            header
+                .compute_position(
+                    weight_kwh,
+                    reading.map(|found| found.metered).unwrap_or_default(),
+                )
+                .amount
+        };
+        Some(headers.iter().map(compute_amount).sum())
+    }
+
+    /// `headers` follow the newest acknowledged receipt. It files `approval` if that is the next one. Returns `None` if the
+    /// registers are unknown.
     pub fn build_draft(
         &mut self,
         headers: Vec<Certified<Header>>,
+        approval: Option<&Signed<Approval>>,
         log_generation: u32,
     ) -> Option<Draft> {
         let (saved, recorder) = (self.saved.as_ref()?, self.recorder.as_mut()?);
@@ -313,14 +321,33 @@ impl Account {
         assert_eq!(first_header.interval, acknowledgement.next_interval);
         let intervals = first_header.interval..first_header.interval + headers.len() as Interval;
         // A header proves that its interval has ended, even if this site's clock is behind.
-        recorder.advance_to(intervals.end);
-        let estimated_intervals = recorder.build_estimate_mask(&intervals);
-        let (metered, last_sample) = recorder.list_metered(intervals);
+        recorder.close_intervals(intervals.end, self.limits);
+        let readings = recorder.list_closed_readings(intervals);
+        let previous = saved.checkpoint;
+        let outages = previous.map_or(Default::default(), |checkpoint| checkpoint.outages);
+        let (mut next_outages, bounds) = (outages, (self.schedule, self.limits));
+        let (metered, evidence): (Vec<_>, _) = (readings.iter().zip(&headers))
+            .map(|(reading, header)| {
+                state_reading(reading, &header.value, &mut next_outages, bounds)
+            })
+            .unzip();
+        let estimated_intervals =
+            build_estimate_mask(&readings, saved.ends_with_estimate, self.schedule);
+        let approval = approval.filter(|signed| {
+            let request = &signed.value.request;
+            previous.is_some_and(|checkpoint| checkpoint.approvals.newest_id == request.previous_id)
+                && request.sequence <= acknowledgement.sequence
+                && request.intervals.end <= first_header.interval
+        });
+        let approvals = extend_chain(
+            previous.map_or(Default::default(), |checkpoint| checkpoint.approvals),
+            approval,
+            first_header.period != acknowledgement.period,
+        );
         let weight_kwh = acknowledgement.next_weight_kwh;
         let balance = (headers.iter().zip(&metered))
             .map(|(header, &metered)| header.value.compute_position(weight_kwh, metered).amount)
             .sum();
-        let previous = saved.checkpoint;
         let continuation = ChainStart {
             sample_interval: recorder.get_open_interval(),
             filing_interval: recorder.get_open_interval(),
@@ -362,8 +389,12 @@ impl Account {
             statement: Statement {
                 weight_kwh,
                 metered,
+                evidence,
+                outages,
+                approval: approval.cloned().map(Box::new),
+                approvals,
                 estimated_intervals,
-                last_sample,
+                last_sample: readings[readings.len() - 1].end,
                 position: previous.map_or(Amount::ZERO, |checkpoint| checkpoint.position),
                 chain_start,
                 period_total,
@@ -433,11 +464,9 @@ impl Account {
             let recorder = (self.recorder).get_or_insert_with(|| {
                 Recorder::new(billed, next_interval, &[], self.schedule, self.limits)
             });
-            self.is_meter_current &=
-                recorder.rebase(billed, next_interval, &self.restored_readings, self.limits);
+            recorder.rebase(billed, next_interval, &self.restored_readings, self.limits);
         } else {
             self.recorder = None;
-            self.is_meter_current = false;
         }
         self.saved = Some(saved);
         self.unstored.entries.push(entry);

@@ -1,6 +1,9 @@
-//! What a site needs of its newest statement to file the next. It holds no interval's energy, and no key.
+//! What a site needs of its newest statement to file the next. It holds no key, and no filed energy but the estimates of a current outage.
 
-use crate::{Amount, ChainStart, Entry, Opening, Sample, Sequence, Statement};
+use crate::earlier_releases::Version3Checkpoint;
+use crate::{
+    Amount, ApprovalChain, ChainStart, Entry, Opening, Outage, Sample, Sequence, Statement, decode,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -13,6 +16,9 @@ pub(super) struct Checkpoint {
     pub period_total: Option<Opening>,
     pub period_weights_kwh: Option<[u32; 2]>,
     pub chain_start: Option<ChainStart>,
+    /// Those after the statement's last interval.
+    pub outages: [Outage; 2],
+    pub approvals: ApprovalChain,
 }
 
 impl Checkpoint {
@@ -26,7 +32,27 @@ impl Checkpoint {
             period_total: statement.period_total,
             period_weights_kwh: statement.period_weights_kwh,
             chain_start: statement.chain_start,
+            outages: entry.advance_outages(statement).1,
+            approvals: statement.approvals,
         }
+    }
+
+    /// A neighbor may still hold one of release 0.3.0.
+    pub fn decode_bytes(bytes: &[u8]) -> Option<Self> {
+        decode(bytes).or_else(|| {
+            let old: Version3Checkpoint = decode(bytes)?;
+            Some(Self {
+                salt: old.salt,
+                sequence: old.sequence,
+                last_sample: old.last_sample.into(),
+                position: old.position,
+                period_total: old.period_total,
+                period_weights_kwh: old.period_weights_kwh,
+                chain_start: old.chain_start,
+                outages: Default::default(),
+                approvals: ApprovalChain::default(),
+            })
+        })
     }
 
     pub fn from_entry(entry: &Entry) -> Option<Self> {

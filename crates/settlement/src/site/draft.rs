@@ -1,4 +1,4 @@
-//! A receipt before its clearing, and its completion into a signed entry.
+//! A receipt without its records, and its completion into a signed entry.
 
 use super::clearing::SignedLink;
 use crate::{
@@ -11,7 +11,7 @@ use rand::Rng;
 pub(super) struct Draft {
     pub sequence: Sequence,
     pub headers: Vec<Certified<Header>>,
-    /// What the receipt's records must sum to.
+    /// The positions, without the adjustments.
     pub balance: Amount,
     /// It has no records yet, and its sums are those before this receipt.
     pub statement: Statement,
@@ -33,11 +33,7 @@ impl Draft {
         }
     }
 
-    pub fn list_headers(&self) -> Vec<Header> {
-        self.headers.iter().map(|header| header.value).collect()
-    }
-
-    /// Assigns the pool whatever `links` leave of the balance.
+    /// Assigns the pool the adjustments, and whatever `links` leave of the balance.
     pub fn into_entry(
         self,
         links: &[SignedLink],
@@ -47,10 +43,13 @@ impl Draft {
     ) -> Entry {
         let (fleet_id, site) = (manifest.parameters.fleet_id, manifest.member.id);
         let mut statement = self.statement;
-        statement.position += self.balance;
+        let adjustments =
+            statement.list_adjustments(self.headers.iter().map(|header| &header.value));
+        let due = self.balance + adjustments.iter().map(|found| found.amount).sum();
+        statement.position += due;
         statement.links = links.iter().map(|signed| signed.secret).collect();
         statement.residual = RecordSecret {
-            amount: self.balance - statement.links.iter().map(|link| link.amount).sum(),
+            amount: due - statement.links.iter().map(|link| link.amount).sum(),
             blinding_seed: rng.random(),
         };
         let residual_opening = statement.residual.to_residual_opening();
@@ -74,6 +73,7 @@ impl Draft {
                     opening,
                     weights_kwh: statement.period_weights_kwh,
                     chain_start: statement.chain_start,
+                    approvals: statement.approvals,
                 };
                 opening.seal(&manifest.parameters.authority_key, rng.random())
             });

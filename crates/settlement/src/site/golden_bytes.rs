@@ -4,8 +4,8 @@ use super::{ClearingMessage, replicas};
 use crate::merkle::Sibling;
 use crate::transport::{LogReplica, backlog, gateway_routes, message};
 use crate::{
-    Acknowledgement, Certified, Entry, Header, LinkRecord, PeriodOpening, Reading, Receipt,
-    Statement, encode,
+    Acknowledgement, AdjustmentRequest, Approval, Certified, Entry, Header, LinkRecord,
+    PeriodOpening, Reading, Receipt, Statement, encode,
 };
 use nexbridge_fixtures::GoldenBytes;
 
@@ -23,6 +23,8 @@ fn records_are_unchanged() {
         .add_signable::<LinkRecord>()
         .add_signable::<Acknowledgement>()
         .add_signable::<PeriodOpening>()
+        .add_signable::<AdjustmentRequest>()
+        .add_signable::<Approval>()
         .add_type::<Statement>("statement")
         .add_type::<Entry>("entry")
         .add_type::<Reading>("reading")

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) const MAX_READING_COUNT: usize = 576;
 /// Per neighbor. An older share is needed until all neighbors have the newest, and after a change of key.
 pub(super) const MAX_SHARE_COUNT: usize = 4;
-pub(super) const MAX_REPLICA_LENGTH: usize = 288;
+pub(super) const MAX_REPLICA_LENGTH: usize = 400;
 
 #[derive(Default)]
 pub(super) struct HeldReplicas {

@@ -8,7 +8,7 @@ mod storage;
 
 use super::account::Account;
 use super::clearing::Clearing;
-use super::draft::Draft;
+use super::corrections::is_valid_approval;
 use super::headers::HeaderBuffer;
 use super::replicas::Replicas;
 use super::retirement::Retirement;
@@ -17,12 +17,14 @@ use super::undated::UndatedReadings;
 use super::wire::ClearingMessage;
 use crate::store::{Gap, StoreRequest, StoredState};
 use crate::transport::Uplink;
-use crate::{AcknowledgedReceipt, Interval, Schedule, Sequence, StatementRoot};
+use crate::{
+    AcknowledgedReceipt, Approval, Certified, Header, Interval, Schedule, Sequence, StatementRoot,
+};
 use ed25519_dalek::SigningKey;
 use nexbridge_meter::{ChargeMask, Limits};
 use nexbridge_types::{
     BatteryReading, Channel, FleetTime, Instant, NodeManifest, RoundReport, SecretKey, Service,
-    ServiceEvent, ServiceOutput,
+    ServiceEvent, ServiceOutput, Signed,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -72,15 +74,16 @@ pub struct SiteSettlement {
     /// `REPLICA_TIMEOUT` after the site has got the time, until that passes.
     replica_deadline: Option<Instant>,
     headers: HeaderBuffer,
-    clearing: Option<(Draft, Clearing)>,
+    /// With the headers of its receipt.
+    clearing: Option<(Vec<Certified<Header>>, Clearing)>,
     retirement: Retirement,
     undated_readings: UndatedReadings,
-    /// Since when the account waits for a reading.
-    reading_awaited_since: Option<Instant>,
-    /// Until when an ended interval stays open for a battery that does not answer.
-    outage_deadline: Option<Instant>,
-    /// From this time on, the process counts as paused since its last battery event.
-    pause_deadline: Option<Instant>,
+    /// From this time on, a site without any sample files its share without one.
+    meter_deadline: Option<Instant>,
+    /// The readings in a row that were discarded because they had stalled.
+    stalled_reading_count: u8,
+    /// The site files it if it continues the newest receipt.
+    approval: Option<Signed<Approval>>,
     /// The newest reading that the account has had.
     last_reading: Option<(FleetTime, BatteryReading)>,
     replicas: Replicas,
@@ -140,9 +143,9 @@ impl SiteSettlement {
             clearing: None,
             retirement: Retirement::default(),
             undated_readings: UndatedReadings::new(ChargeMask::from_secret(secret), wall_time),
-            reading_awaited_since: None,
-            outage_deadline: None,
-            pause_deadline: None,
+            meter_deadline: None,
+            stalled_reading_count: 0,
+            approval: None,
             last_reading: None,
             replicas: Replicas::new(secret, manifest),
             restoration: Restoration::NotStarted,
@@ -164,6 +167,12 @@ impl SiteSettlement {
         self.replicas.add_statement_roots(roots);
     }
 
+    /// Makes the next receipt file `approval`, unless an earlier one has. Returns whether it is valid for this site.
+    pub fn set_approval(&mut self, approval: Signed<Approval>) -> bool {
+        self.approval = Some(approval).filter(|signed| is_valid_approval(signed, &self.manifest));
+        self.approval.is_some()
+    }
+
     /// The newest interval whose records the store holds as saved.
     pub fn get_saved_interval(&self) -> Option<Interval> {
         self.saved_interval
@@ -176,7 +185,10 @@ impl SiteSettlement {
 
     /// Returns the time from which periodic events have an effect again. See [`super::WakeFilter`].
     pub fn get_deferral_deadline(&self) -> Option<Instant> {
-        let is_recording = self.account.is_meter_current && self.account.recorder.is_some();
+        // A reading that ends a gap is stored at once.
+        let is_recording = (self.account.recorder.as_ref()).is_some_and(|recorder| {
+            recorder.is_meter_current() && !recorder.get_open_reading().end.is_in_gap
+        });
         self.get_timer_deadline().filter(|_| is_recording)
     }
 
@@ -197,17 +209,15 @@ impl SiteSettlement {
         while let Some(event) = self.uplink.poll_event() {
             self.handle_uplink_event(now, event);
         }
-        self.open_newest_receipt(now);
+        self.open_newest_receipt();
         if self.is_store_open
             && let Some(sequence) = self.replicas.take_returned_sequence()
         {
             self.account.handle_returned_sequence(sequence);
         }
         self.replica_deadline.take_if(|deadline| now >= *deadline);
-        let end_interval = (self.close_intervals(now).then_some(Interval::MAX))
-            .or_else(|| self.find_awaited_interval(now));
-        if let Some(end_interval) = end_interval.filter(|_| self.clearing.is_none()) {
-            self.start_receipt(now, end_interval);
+        if self.close_intervals(now) && self.clearing.is_none() {
+            self.start_receipt(now);
         }
         self.advance_clearing(now);
         self.store_and_replicate_readings(now);
@@ -279,7 +289,6 @@ impl Service for SiteSettlement {
         [
             clearing_deadline,
             restore_deadline,
-            self.outage_deadline,
             self.replica_deadline
                 .filter(|_| self.account.may_lack_readings()),
             self.replicas.get_store_deadline(),

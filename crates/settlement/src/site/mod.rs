@@ -2,7 +2,8 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `meter`, `recorder` | Turn battery readings into energy per interval |
+//! | `recorder` | Divides the meter's energy into intervals |
+//! | `corrections` | States a reading's evidence and adjustments |
 //! | `account`, `draft` | Hold the newest receipts, and build the next |
 //! | `headers` | Buffers the headers of unsettled intervals |
 //! | `clearing`, `masks`, `wire` | Mix the balance with the neighbors, and sign the links |
@@ -16,6 +17,7 @@
 mod account;
 mod checkpoint;
 mod clearing;
+mod corrections;
 mod draft;
 mod headers;
 mod held_replicas;
@@ -31,6 +33,7 @@ mod wake_filter;
 mod wire;
 
 pub use clearing::EXCHANGE_COUNT;
+pub use corrections::is_valid_approval;
 pub use machine::SiteSettlement;
 pub use masks::build_mix_settings;
 pub use wake_filter::{WakeFilter, is_replaceable_event};

@@ -4,10 +4,14 @@
 //! predecessor's end. So whatever a disk loses, no energy is skipped or billed twice.
 
 use crate::{Interval, MaskedCharge, Reading, Registers, Sample, Schedule};
-use nexbridge_meter::{FreezeFilter, Limits, MAX_READING_GAP_MS, measure_gap};
+use nexbridge_meter::{Limits, MAX_READING_GAP_MS, Meter, MeterFault};
 use nexbridge_types::{BatteryReading, FleetTime};
 use std::cmp::Reverse;
 use std::ops::Range;
+use std::time::Duration;
+
+/// Polls are at most 1.25 s apart. An older reading does not end an interval.
+const MAX_READING_AGE: Duration = Duration::from_millis(1_300);
 
 pub(super) struct Recorder {
     schedule: Schedule,
@@ -15,58 +19,45 @@ pub(super) struct Recorder {
     billed: Sample,
     /// Sorted by interval, and never empty. The last is open.
     readings: Vec<Reading>,
-    meter: FreezeFilter,
+    meter: Meter,
+    /// When the newest reading is too old to end an interval. `None` until this meter has had one.
+    stale_time: Option<FleetTime>,
     /// The store may lack the readings from this interval on.
     unstored_interval: Interval,
     is_store_due: bool,
 }
 
-pub(super) fn build_empty_reading(interval: Interval, sample: Sample) -> Reading {
-    Reading {
-        interval,
-        start: sample,
-        end: sample,
-        metered: Registers::default(),
-        is_estimated: false,
-    }
-}
-
-/// Returns the reading between two samples, if `end` is known to follow `start`. Processes may disagree
-/// on the time, so a lower value of the same meter can be an earlier one.
-fn connect_samples(
-    interval: Interval,
-    start: Sample,
+/// Extends `reading` to `end`, if that is known to follow it. Processes may disagree on the time, so a lower value of the
+/// same meter can be an earlier one. Returns the energy that this adds to the reading.
+fn extend_reading(
+    reading: &mut Reading,
     end: Sample,
+    schedule: Schedule,
     limits: Limits,
-) -> Option<Reading> {
+) -> Option<Registers> {
+    let start = reading.end;
     let elapsed_ms = end.time.0.checked_sub(start.time.0)?;
-    let (start_wh, mut end_wh) = (start.get_valid_values_wh(), end.get_valid_values_wh());
-    end_wh.rotate_left((start.meter.is_reversed != end.meter.is_reversed).into());
+    let (start_wh, mut end_wh) = (start.get_values().to_array(), end.get_values().to_array());
+    end_wh.rotate_left((start.orientation.is_exchanged() != end.orientation.is_exchanged()).into());
     let is_plausible = (0..2).all(|index| {
-        let outage_ms = u64::from(start.outages[index].duration_s) * 1_000;
-        limits.is_plausible(end_wh[index] - start_wh[index], elapsed_ms + outage_ms)
+        let age_ms = u64::from(start.registers[index].age_s) * 1_000;
+        limits.is_plausible(end_wh[index] - start_wh[index], elapsed_ms + age_ms)
     });
-    let is_replaced = start.meter.id.compare_meters(end.meter.id) == Some(false);
+    let is_replaced = start.meter_id.compare_meters(end.meter_id) == Some(false);
     // A meter that has shown only zeros may have had no value.
     if !is_plausible && !is_replaced || end_wh == [0, 0] {
         return None;
     }
-    if start == end {
-        return Some(build_empty_reading(interval, start));
+    let earlier = reading.metered;
+    if start != end {
+        reading.add_increase(&Meter::measure_gap(start, end, limits), end, schedule);
     }
-    let (metered, is_estimated) = measure_gap(start, end, limits);
-    Some(Reading {
-        interval,
-        start,
-        end,
-        metered,
-        is_estimated,
-    })
+    Some(reading.metered - earlier)
 }
 
 /// Whether a gap in the readings that starts in `interval` and ends at `end_time` may hide later intervals' energy.
 /// A crash cannot be told from lost readings, unless `increase` is as small as that of a battery that has stopped.
-pub(super) fn is_undivided(
+fn is_undivided(
     schedule: Schedule,
     interval: Interval,
     end_time: FleetTime,
@@ -85,31 +76,28 @@ fn build_chain(
     schedule: Schedule,
     limits: Limits,
 ) -> Vec<Reading> {
-    let mut chain = vec![build_empty_reading(next_interval, billed)];
+    let mut chain = vec![Reading::new(next_interval, billed)];
     for reading in readings
         .iter()
         .filter(|reading| reading.interval >= next_interval)
     {
         let last = chain.last_mut().expect("the chain starts with one reading");
         // Energy of unknown time gets the price of the earliest interval that it may belong to.
-        if let Some(gap) = connect_samples(last.interval, last.end, reading.start, limits) {
-            last.end = gap.end;
-            last.metered += gap.metered;
-            last.is_estimated |= gap.is_estimated
-                || is_undivided(schedule, last.interval, gap.end.time, gap.metered, limits);
+        if let Some(energy) = extend_reading(last, reading.start, schedule, limits) {
+            last.is_estimated |=
+                is_undivided(schedule, last.interval, last.end.time, energy, limits);
         }
-        let connected = if reading.start == last.end {
-            Some(*reading)
-        } else {
-            connect_samples(reading.interval, last.end, reading.end, limits)
-        };
-        match connected {
-            Some(reading) if reading.interval == last.interval => {
-                last.end = reading.end;
-                last.metered += reading.metered;
-                last.is_estimated |= reading.is_estimated;
+        let mut next = *reading;
+        if reading.start != last.end {
+            next = Reading::new(reading.interval, last.end);
+            if extend_reading(&mut next, reading.end, schedule, limits).is_none() {
+                continue;
             }
-            connected => chain.extend(connected),
+        }
+        if next.interval == last.interval {
+            last.append_reading(&next);
+        } else {
+            chain.push(next);
         }
     }
     chain
@@ -131,7 +119,7 @@ fn replace_undivided_readings(readings: &mut [Reading]) {
         if let Some(&(_, interval)) = spans.get(first_index..end_index).and_then(<[_]>::last)
             && interval > reading.interval
         {
-            *reading = build_empty_reading(interval, reading.end);
+            *reading = Reading::new(interval, reading.end);
         }
     }
 }
@@ -166,7 +154,8 @@ impl Recorder {
         Self {
             schedule,
             billed,
-            meter: FreezeFilter::new(open.end, limits),
+            meter: Meter::new(open.end),
+            stale_time: None,
             unstored_interval: if is_store_due {
                 next_interval
             } else {
@@ -178,30 +167,27 @@ impl Recorder {
     }
 
     /// Continues after an acknowledged receipt, and adds what `restored` holds beyond the own readings.
-    /// Returns whether the meter has kept its newest sample.
     pub fn rebase(
         &mut self,
         billed: Sample,
         next_interval: Interval,
         restored: &[Reading],
         limits: Limits,
-    ) -> bool {
+    ) {
         let readings = merge_readings([&self.readings, restored].concat());
         let mut rebased = Self::new(billed, next_interval, &readings, self.schedule, limits);
         if self.readings.ends_with(&rebased.readings) {
             self.billed = billed;
             self.readings = rebased.readings;
-            return true;
+            return;
         }
-        let is_meter_kept =
-            rebased.meter.get_meter().get_sample() == self.meter.get_meter().get_sample();
-        if is_meter_kept {
+        if rebased.meter.get_sample() == self.meter.get_sample() {
             std::mem::swap(&mut rebased.meter, &mut self.meter);
+            rebased.stale_time = self.stale_time;
         }
         rebased.unstored_interval = next_interval;
         rebased.is_store_due = true;
         *self = rebased;
-        is_meter_kept
     }
 
     /// Returns the unacknowledged readings. The first is of the first unbilled interval.
@@ -222,36 +208,55 @@ impl Recorder {
         Some(reading.start)
     }
 
-    pub fn get_open_interval(&self) -> Interval {
-        self.readings[self.readings.len() - 1].interval
+    pub fn get_open_reading(&self) -> &Reading {
+        self.readings.last().expect("a reading is open")
     }
 
-    /// Adds the energy up to `reading` to the open interval, and returns it.
+    pub fn get_open_interval(&self) -> Interval {
+        self.get_open_reading().interval
+    }
+
+    /// Whether the meter has been read since it started from a stored sample.
+    pub fn is_meter_current(&self) -> bool {
+        self.stale_time.is_some()
+    }
+
+    /// Returns the time after which the newest sample is too old to end an interval.
+    pub fn get_stale_time(&self) -> FleetTime {
+        self.stale_time.unwrap_or(self.get_open_reading().end.time)
+    }
+
+    pub fn find_meter_fault(&self) -> Option<MeterFault> {
+        self.meter.find_fault()
+    }
+
+    /// Adds the energy up to `reading` to the open interval.
     pub fn handle_reading(
         &mut self,
         time: FleetTime,
         reading: &BatteryReading,
         charge: MaskedCharge,
         limits: Limits,
-    ) -> Registers {
-        let (previous_total, was_estimating) = (
-            self.meter.get_meter().get_total(),
-            self.meter.get_meter().is_estimating(),
-        );
-        self.meter.handle_reading(time, reading, charge, limits);
-        let (increase, sample) = (
-            self.meter.get_meter().get_total() - previous_total,
-            self.meter.get_meter().get_sample(),
-        );
+    ) {
+        let increase = self.meter.handle_reading(time, reading, charge, limits);
+        let remaining = MAX_READING_AGE.saturating_sub(reading.latency);
+        self.stale_time = Some(FleetTime(time.0 + remaining.as_millis() as u64));
         let open = self.readings.last_mut().expect("a reading is open");
-        let is_discontinuous = increase != sample.registers - open.end.registers;
-        open.metered += increase;
-        open.end = sample;
-        open.is_estimated |= was_estimating || self.meter.get_meter().is_estimating();
-        if is_discontinuous && sample.meter.is_miscounting == [false; 2] {
-            self.store_open_reading();
+        let earlier = open.metered;
+        open.add_increase(&increase, self.meter.get_sample(), self.schedule);
+        open.is_estimated |= is_undivided(
+            self.schedule,
+            open.interval,
+            time,
+            open.metered - earlier,
+            limits,
+        );
+        // The write at the interval's end has passed, so a crash would move later energy to this interval.
+        let is_late = increase.is_after_gap && self.schedule.get_interval(time) > open.interval;
+        if is_late {
+            self.close_read_intervals(time);
         }
-        increase
+        self.is_store_due |= increase.is_discontinuous || is_late;
     }
 
     /// Marks the reading of `interval`, unless it has no energy.
@@ -265,13 +270,25 @@ impl Recorder {
         }
     }
 
-    /// Closes the intervals before `interval`.
-    pub fn advance_to(&mut self, interval: Interval) {
+    /// Closes the intervals that have ended by `time`, and before the newest reading has become stale. The battery moves
+    /// until its revert timer expires, so the energy of a gap belongs to its start.
+    pub fn close_read_intervals(&mut self, time: FleetTime) {
+        self.open_interval(self.schedule.get_interval(time.min(self.get_stale_time())));
+    }
+
+    /// Closes the intervals before `interval`. The next reading corrects those that lack one of their end.
+    pub fn close_intervals(&mut self, interval: Interval, limits: Limits) {
+        self.close_read_intervals(self.schedule.get_start_time(interval));
         if interval > self.get_open_interval() {
-            (self.readings).push(build_empty_reading(
-                interval,
-                self.meter.get_meter().get_sample(),
-            ));
+            self.meter.start_gap(limits);
+            self.readings.last_mut().expect("a reading is open").end = self.meter.get_sample();
+            self.open_interval(interval);
+        }
+    }
+
+    fn open_interval(&mut self, interval: Interval) {
+        if interval > self.get_open_interval() {
+            (self.readings).push(Reading::new(interval, self.meter.get_sample()));
         }
     }
 
@@ -289,29 +306,17 @@ impl Recorder {
         self.readings[index..].to_vec()
     }
 
-    /// Returns `Statement::estimated_intervals` for `intervals`.
-    pub fn build_estimate_mask(&self, intervals: &Range<Interval>) -> u32 {
-        (self.readings.iter())
-            .filter(|reading| reading.is_estimated && intervals.contains(&reading.interval))
-            .fold(0, |mask, reading| {
-                mask | 1 << (reading.interval - intervals.start)
-            })
-    }
-
-    /// Returns the energy of each of `intervals`, which are the first unbilled ones, and the last sample.
-    pub fn list_metered(&self, intervals: Range<Interval>) -> (Vec<Registers>, Sample) {
+    /// Returns one reading for each of `intervals`, which are the first unbilled ones.
+    pub fn list_closed_readings(&self, intervals: Range<Interval>) -> Vec<Reading> {
         assert!(intervals.end <= self.get_open_interval());
-        let mut metered = vec![Registers::default(); intervals.len()];
-        let mut last_sample = self.billed;
-        for reading in self
-            .readings
-            .iter()
-            .take_while(|reading| reading.interval < intervals.end)
-        {
-            assert_eq!(reading.start, last_sample);
-            metered[(reading.interval - intervals.start) as usize] = reading.metered;
-            last_sample = reading.end;
-        }
-        (metered, last_sample)
+        let (mut readings, mut sample) = (self.readings.iter().peekable(), self.billed);
+        Vec::from_iter(intervals.map(|interval| {
+            let reading = (readings
+                .next_if(|found| found.interval == interval)
+                .copied())
+            .unwrap_or(Reading::new(interval, sample));
+            assert_eq!(std::mem::replace(&mut sample, reading.end), reading.start);
+            reading
+        }))
     }
 }

@@ -9,6 +9,7 @@
 use super::checkpoint::Checkpoint;
 use super::held_replicas::{HeldReplicas, MAX_READING_COUNT, MAX_REPLICA_LENGTH, MAX_SHARE_COUNT};
 use super::key_shares::{KeyShare, combine_shares, split_replica_key};
+use crate::earlier_releases::decode_reading;
 use crate::store::{ReplicaChanges, ReplicaKey, ReplicaSlot};
 use crate::transport::message::{decode_tagged, encode_tagged};
 use crate::{
@@ -19,7 +20,6 @@ use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
 use rand::Rng;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -206,7 +206,7 @@ impl Replicas {
         let (key, checkpoint) = keys.into_iter().find_map(|key| {
             let cipher = XChaCha20Poly1305::new(&key.into());
             let checkpoint = (peers.clone().flat_map(|peer| &peer.returned_checkpoints))
-                .filter_map(|bytes| decrypt_value::<Checkpoint>(&cipher, bytes))
+                .filter_map(|bytes| Checkpoint::decode_bytes(&decrypt_bytes(&cipher, bytes)?))
                 .find(|checkpoint| checkpoint.is_proven_by(entry))?;
             Some((key, checkpoint))
         })?;
@@ -218,7 +218,8 @@ impl Replicas {
         let cipher = XChaCha20Poly1305::new(&key.into());
         for (id, peer) in &mut self.peers {
             peer.encrypted_readings.retain(|bytes| {
-                let reading = decrypt_value::<Reading>(&cipher, bytes);
+                let reading = decrypt_bytes(&cipher, bytes)
+                    .and_then(|bytes| decode::<Reading>(&bytes).or_else(|| decode_reading(&bytes)));
                 self.returned_interval = self
                     .returned_interval
                     .max(reading.map(|reading| reading.interval));
@@ -361,8 +362,9 @@ impl Replicas {
                     match slot {
                         ReplicaSlot::Reading(_) => peer.encrypted_readings.push(bytes),
                         ReplicaSlot::StatementKeys => {
-                            peer.returned_keys =
-                                decrypt_value(&self.key_cipher, &bytes).unwrap_or_default();
+                            peer.returned_keys = decrypt_bytes(&self.key_cipher, &bytes)
+                                .and_then(|bytes| decode(&bytes))
+                                .unwrap_or_default();
                         }
                         ReplicaSlot::Checkpoint(_) => {
                             peer.returned_checkpoints.truncate(1);
@@ -377,7 +379,7 @@ impl Replicas {
                 for root in &self.statement_roots {
                     let cipher = XChaCha20Poly1305::new(&root.derive_replica_key().into());
                     let sequences = (peer.returned_checkpoints.iter()).filter_map(|bytes| {
-                        Some(decrypt_value::<Checkpoint>(&cipher, bytes)?.sequence)
+                        Some(Checkpoint::decode_bytes(&decrypt_bytes(&cipher, bytes)?)?.sequence)
                     });
                     self.returned_sequence = self.returned_sequence.max(sequences.max());
                 }
@@ -504,7 +506,7 @@ fn encrypt_value(cipher: &XChaCha20Poly1305, value: &impl Serialize, nonce: [u8;
     bytes
 }
 
-fn decrypt_value<T: DeserializeOwned>(cipher: &XChaCha20Poly1305, bytes: &[u8]) -> Option<T> {
+fn decrypt_bytes(cipher: &XChaCha20Poly1305, bytes: &[u8]) -> Option<Vec<u8>> {
     let (nonce, ciphertext) = bytes.split_first_chunk::<24>()?;
-    decode(&cipher.decrypt(&(*nonce).into(), ciphertext).ok()?)
+    cipher.decrypt(&(*nonce).into(), ciphertext).ok()
 }

@@ -6,7 +6,6 @@
 //! A site with a provisional time moves power, but books nothing, because a booking to a future interval
 //! is final. It keeps a series of readings, and divides their energy once it has the time.
 
-use super::recorder::build_empty_reading;
 use super::timer::STORE_PERIOD_MS;
 use crate::{Reading, Sample, Schedule};
 use nexbridge_meter::{ChargeMask, build_sample, has_decreased};
@@ -116,7 +115,7 @@ impl UndatedReadings {
             self.charge_mask.mask_charge(reading.charge),
         );
         let precedes_reset =
-            |earlier: &Sample| (sample.registers - earlier.registers).is_decrease();
+            |earlier: &Sample| (sample.get_values() - earlier.get_values()).is_decrease();
         self.earlier_sample.filter(precedes_reset).or(Some(sample))
     }
 
@@ -140,6 +139,6 @@ impl UndatedReadings {
             None => Some(sample.time).filter(|time| *time <= fleet_start_time)?,
         };
         let interval = schedule.get_interval(time);
-        Some(build_empty_reading(interval, Sample { time, ..sample }))
+        Some(Reading::new(interval, Sample { time, ..sample }))
     }
 }

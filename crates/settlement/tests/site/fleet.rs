@@ -1,6 +1,8 @@
 //! Four real sites and one gateway, all linked to each other without loss.
 
-use nexbridge_settlement::gateway::{self, Pool};
+use crate::adjustments::build_history;
+use crate::faulty_battery::FaultyBattery;
+use nexbridge_settlement::gateway::{self, Pool, PriceChange, PriceList};
 use nexbridge_settlement::store::{MemoryStore, StoreResponse};
 use nexbridge_settlement::*;
 use nexbridge_types::*;
@@ -44,6 +46,10 @@ pub struct Site {
     /// Whether the battery's readings are missing without any event, while its power continues.
     pub is_stalled: bool,
     pub request_cycle: Duration,
+    /// The next reading is taken this long before it arrives.
+    pub latency_s: usize,
+    /// Replaces the battery that the other fields describe.
+    pub battery: Option<FaultyBattery>,
     pub has_fleet_time: bool,
     /// If set, the wall clock is reset at each start, and the site has only a provisional time.
     pub is_time_provisional: bool,
@@ -65,13 +71,24 @@ impl Site {
         self.list_billed_wh().iter().sum()
     }
 
-    /// Returns the discharge of each interval.
+    /// Returns the discharge of each interval, after its adjustments.
     pub fn list_billed_wh(&self) -> Vec<i64> {
-        let metered = self
-            .list_statements()
-            .into_iter()
-            .flat_map(|statement| statement.metered);
-        metered.map(|registers| registers.discharged_wh).collect()
+        let history = build_history(self);
+        Vec::from_iter(
+            history
+                .iterate_intervals(..)
+                .map(|found| found.sum_energy().discharged_wh),
+        )
+    }
+
+    pub fn list_estimated_intervals(&self) -> Vec<usize> {
+        let history = build_history(self);
+        let estimated = history
+            .iterate_intervals(..)
+            .filter(|found| found.is_estimated());
+        estimated
+            .map(|found| found.header.interval as usize)
+            .collect()
     }
 }
 
@@ -111,6 +128,8 @@ impl Fleet {
             is_battery_silent: false,
             is_stalled: false,
             request_cycle: Duration::ZERO,
+            latency_s: 0,
+            battery: None,
             has_fleet_time: true,
             is_time_provisional: false,
         }));
@@ -142,6 +161,7 @@ impl Fleet {
             parameters: FleetParameters {
                 revision: 1,
                 authority_key: TREASURER.derive_public_keys().signing,
+                operator_keys: vec![TREASURER.derive_public_keys().signing],
                 gateways: GatewaySet(1),
                 gateway_keys: vec![gateway_keys.signing],
                 site_count: SITE_COUNT as u32,
@@ -204,6 +224,26 @@ impl Fleet {
     pub fn resume_gateway(&mut self, pool: Option<Pool<gateway::MemoryStore>>) {
         self.pool = pool;
         self.start_sessions(GATEWAY);
+    }
+
+    /// `prices` are the energy prices of the intervals from 0 on.
+    pub fn publish_prices(&mut self, prices: impl Iterator<Item = i64>) {
+        let changes = (0..)
+            .zip(prices)
+            .map(|(first_interval, price)| PriceChange {
+                first_interval,
+                energy_price: Some(Price(price)),
+                throughput_price: None,
+            });
+        let list = PriceList {
+            fleet_id: self.manifest.parameters.fleet_id,
+            sequence: 1,
+            operator_key: TREASURER.derive_public_keys().signing,
+            changes: changes.collect(),
+        };
+        let pool = self.pool.as_mut().unwrap();
+        pool.submit_prices(self.now, Signed::new(list, &TREASURER))
+            .unwrap();
     }
 
     pub fn start_site(&mut self, index: usize) {
@@ -351,13 +391,18 @@ impl Fleet {
         };
         self.deliver_event(id, &ServiceEvent::Round(report));
         if let Some(site) = self.sites.get_mut(id.0 as usize) {
+            if let Some(battery) = &mut site.battery {
+                let reading = battery.run_second(site.machine.is_some() && !site.is_power_held);
+                return self.deliver_event(id, &ServiceEvent::Battery(reading));
+            }
+            let latency_s = std::mem::take(&mut site.latency_s);
             let energy_wh = site.rate_wh * i64::from(site.machine.is_some() && !site.is_power_held);
             site.discharged_wh += energy_wh;
             site.past_discharged_wh.push_front(site.discharged_wh);
             let refresh_age_s = site.past_discharged_wh.len() % site.register_period_s;
             let delayed_wh = site
                 .past_discharged_wh
-                .get(site.register_delay_s + refresh_age_s);
+                .get(site.register_delay_s + refresh_age_s + latency_s);
             let counted_wh = delayed_wh.map_or(INITIAL_WH, |wh| *wh);
             let read_register = |wh| Energy(if site.has_zero_registers { 0 } else { wh });
             let reading = BatteryReading {
@@ -365,6 +410,7 @@ impl Fleet {
                 discharged_energy: read_register(counted_wh - site.reset_wh),
                 charged_energy: read_register(INITIAL_WH),
                 request_cycle: site.request_cycle,
+                latency: Duration::from_secs(latency_s as u64),
                 ..BatteryReading::default()
             };
             let reading = Some(reading).filter(|_| !site.is_battery_silent);

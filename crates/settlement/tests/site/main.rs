@@ -1,5 +1,8 @@
 //! The events in a site's life that the simulator's scenarios cannot express.
 
+mod adjusted_month;
+mod adjustments;
+mod faulty_battery;
 mod fleet;
 mod late_readings;
 mod recovery;
@@ -283,9 +286,7 @@ fn energy_of_a_pause_is_billed_in_the_interval_in_which_the_pause_began() {
     fleet.start_sessions(NodeId(1));
     fleet.settle_all_energy();
     fleet.assert_billed_once(1);
-    let statements = fleet.sites[1].list_statements();
-    let metered = statements.iter().flat_map(|statement| &statement.metered);
-    let billed_wh = Vec::from_iter(metered.map(|registers| registers.discharged_wh));
+    let billed_wh = fleet.sites[1].list_billed_wh();
     assert_eq!(billed_wh[1..4], [950, 0, 0]);
 }
 
@@ -362,14 +363,7 @@ fn migration_bills_the_old_balance_and_the_energy_since_the_last_statement_once(
         money_picos: -700_000_000,
     };
     let migration = Migration {
-        last_sample: Sample {
-            time: FleetTime(0),
-            registers: Registers {
-                discharged_wh: INITIAL_WH,
-                charged_wh: INITIAL_WH,
-            },
-            ..Sample::default()
-        },
+        last_sample: Sample::new(FleetTime(0), [INITIAL_WH; 2].into(), MaskedCharge(0)),
         balance,
     };
     fleet.sites[0].discharged_wh += 2_500;
@@ -404,7 +398,7 @@ fn retiring_site_is_final_only_after_its_last_energy() {
         let site = &fleet.sites[1];
         let mut entries = site.store.list_saved_entries();
         let last = entries.find(|entry| entry.receipt.value.is_final).unwrap();
-        let registers = last.open_statement().unwrap().last_sample.registers;
+        let registers = last.open_statement().unwrap().last_sample.get_values();
         assert_eq!(registers.discharged_wh, site.discharged_wh, "{time_s}");
         assert!(last.receipt.value.period_opening.is_some());
         assert!(!fleet.sites[0].get_last_entry().receipt.value.is_final);

@@ -169,7 +169,7 @@ fn emptied_site_waits_for_a_neighbor_with_its_replicas() {
 fn energy_whose_replicas_are_too_late_is_marked() {
     assert_eq!(
         list_estimated_intervals(&run_with_late_replicas(90.0, false)),
-        [1]
+        [1, 2, 3, 4]
     );
 }
 
@@ -181,17 +181,8 @@ fn energy_whose_replicas_are_too_late_keeps_its_intervals() {
     assert_eq!(fleet.sites[1].list_billed_wh()[1..5], [1_000; 4]);
 }
 
-/// Returns the intervals of site 1 that its statements mark as estimates.
 fn list_estimated_intervals(fleet: &Fleet) -> Vec<usize> {
-    let statements = fleet.sites[1].list_statements();
-    let marks = (statements.iter()).flat_map(|statement| {
-        (0..statement.metered.len()).map(|index| statement.is_estimated(index))
-    });
-    Vec::from_iter(
-        marks
-            .enumerate()
-            .filter_map(|(interval, is_estimated)| is_estimated.then_some(interval)),
-    )
+    fleet.sites[1].list_estimated_intervals()
 }
 
 #[test]
@@ -205,7 +196,7 @@ fn energy_whose_replicas_are_lost_too_is_marked() {
     fleet.resume_gateway(pool);
     fleet.settle_all_energy();
     fleet.assert_billed_once(1);
-    assert_eq!(list_estimated_intervals(&fleet), [1]);
+    assert_eq!(list_estimated_intervals(&fleet), [1, 2, 3, 4]);
 }
 
 /// The battery of site 1 does not answer from 22 s to `end_s`, and moves 300 Wh in the first 3 s of that.
@@ -223,15 +214,12 @@ fn run_battery_outage(end_s: f64) -> Fleet {
 }
 
 #[test]
-fn energy_of_a_battery_outage_keeps_its_interval() {
-    let fleet = run_battery_outage(52.0);
-    assert_eq!(fleet.sites[1].list_billed_wh()[2], 500);
-    assert_eq!(list_estimated_intervals(&fleet), []);
-}
-
-#[test]
-fn energy_of_a_long_battery_outage_is_marked() {
-    assert_eq!(list_estimated_intervals(&run_battery_outage(75.0)), [7]);
+fn energy_of_a_short_or_long_battery_outage_keeps_its_interval() {
+    for end_s in [32.0, 52.0, 75.0] {
+        let fleet = run_battery_outage(end_s);
+        assert_eq!(fleet.sites[1].list_billed_wh()[2], 500);
+        assert_eq!(list_estimated_intervals(&fleet), [0_usize; 0]);
+    }
 }
 
 #[test]
@@ -247,14 +235,8 @@ fn restart_in_a_long_battery_outage_does_not_stop_saving() {
     fleet.sites[1].is_battery_silent = false;
     fleet.settle_all_energy();
     fleet.assert_billed_once(1);
-    assert_eq!(list_estimated_intervals(&fleet), [12]);
-}
-
-/// The interval is saved in time, before its energy can be known.
-#[test]
-#[should_panic(expected = "left: 200")]
-fn energy_of_a_long_battery_outage_keeps_its_interval() {
-    assert_eq!(run_battery_outage(75.0).sites[1].list_billed_wh()[2], 500);
+    // The battery has kept its power, so no register holds the energy of any one of them.
+    assert_eq!(list_estimated_intervals(&fleet), Vec::from_iter(2..=12));
 }
 
 #[test]
@@ -392,14 +374,14 @@ fn energy_before_a_crash_keeps_its_interval_although_the_battery_answers_late() 
 }
 
 #[test]
-fn interval_that_was_closed_before_a_crash_is_saved_without_the_battery() {
+fn intervals_around_a_crash_are_saved_without_the_battery() {
     let mut fleet = Fleet::start();
     fleet.run_until(32.5);
     (fleet.sites[1].rate_wh, fleet.sites[1].is_battery_silent) = (0, true);
     fleet.start_site(1);
     fleet.run_until(59.0);
     let machine = fleet.sites[1].machine.as_ref().unwrap();
-    assert_eq!(machine.get_saved_interval(), Some(2));
+    assert_eq!(machine.get_saved_interval(), Some(4));
     fleet.sites[1].is_battery_silent = false;
     fleet.settle_all_energy();
     fleet.assert_billed_once(1);
@@ -424,7 +406,7 @@ fn site_whose_battery_has_never_answered_files_its_share() {
 fn statement_marks_only_the_intervals_with_an_estimate_and_the_owner_is_warned() {
     let mut fleet = Fleet::start();
     let mut warnings = Vec::new();
-    for (end_s, has_zero_registers) in [(23.0, false), (27.0, true), (59.0, false)] {
+    for (end_s, has_zero_registers) in [(23.0, false), (37.0, true), (69.0, false)] {
         fleet.sites[1].has_zero_registers = has_zero_registers;
         fleet.run_until(end_s);
         warnings.push(
@@ -437,11 +419,7 @@ fn statement_marks_only_the_intervals_with_an_estimate_and_the_owner_is_warned()
         );
     }
     assert_eq!(warnings, [false, true, false]);
-    let statements = fleet.sites[1].list_statements();
-    let marks = statements[1..]
-        .iter()
-        .map(|statement| statement.is_estimated(0));
-    assert_eq!(Vec::from_iter(marks), [false, false, true, false, false]);
+    assert_eq!(list_estimated_intervals(&fleet), [2, 3]);
 }
 
 #[test]
@@ -612,7 +590,11 @@ fn energy_that_no_failing_disk_has_recorded_is_marked() {
         fleet.assert_billed_once(1);
         assert!(fleet.sites[1].list_billed_wh()[1] > 4_000);
         let actual = list_estimated_intervals(&fleet);
-        assert_eq!(actual, [1], "has_undated_sample = {has_undated_sample}");
+        assert_eq!(
+            actual[..4],
+            [1, 2, 3, 4],
+            "has_undated_sample = {has_undated_sample}"
+        );
     }
 }
 
@@ -625,7 +607,7 @@ fn restart_across_an_interval_end_marks_no_estimate() {
     fleet.start_site(1);
     fleet.settle_all_energy();
     fleet.assert_billed_once(1);
-    assert_eq!(list_estimated_intervals(&fleet), []);
+    assert_eq!(list_estimated_intervals(&fleet), [0_usize; 0]);
 }
 
 /// At 51.5 s, site 1 starts with a copy of its disk from 19 s. A neighbor follows at `return_s`.
@@ -649,12 +631,15 @@ fn run_with_copied_disk(return_s: f64) -> Fleet {
 fn site_with_a_copied_disk_waits_for_a_neighbor_with_its_replicas() {
     let fleet = run_with_copied_disk(66.0);
     assert_eq!(fleet.sites[1].list_billed_wh()[1..5], [1_000; 4]);
-    assert_eq!(list_estimated_intervals(&fleet), []);
+    assert_eq!(list_estimated_intervals(&fleet), [0_usize; 0]);
 }
 
 #[test]
 fn energy_that_a_copied_disk_lacks_is_marked() {
-    assert_eq!(list_estimated_intervals(&run_with_copied_disk(90.0)), [1]);
+    assert_eq!(
+        list_estimated_intervals(&run_with_copied_disk(90.0)),
+        [1, 2, 3, 4]
+    );
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub enum Misbehavior {
     ZeroCharge,
     /// Both meter registers read 0 Wh, and keep counting internally.
     ZeroMeter,
+    /// Both meter registers hold their values, and keep counting internally.
+    StalledMeter,
     /// Both meter registers restart from 0 Wh on activation. Deactivation has no effect.
     MeterReset,
     /// Both meter registers count modulo 65,536 Wh. On deactivation they continue without a step.
@@ -38,6 +40,7 @@ pub(super) struct MisbehaviorState {
     pub charge_step_percent: Option<f64>,
     pub has_zero_charge: bool,
     has_zero_meter: bool,
+    stalled_counts_wh: Option<[i64; 2]>,
     has_meter_rollover: bool,
     /// The true discharged and charged energy at which the registers were zero.
     pub meter_origins_wh: [i64; 2],
@@ -59,6 +62,12 @@ impl MisbehaviorState {
             }
             Misbehavior::ZeroCharge => self.has_zero_charge = is_active,
             Misbehavior::ZeroMeter => self.has_zero_meter = is_active,
+            Misbehavior::StalledMeter => {
+                let counts_wh = self
+                    .stalled_counts_wh
+                    .unwrap_or(self.get_meter_counts(meters_wh));
+                self.stalled_counts_wh = is_active.then_some(counts_wh);
+            }
             Misbehavior::MeterReset if is_active => self.meter_origins_wh = meters_wh,
             Misbehavior::MeterReset | Misbehavior::PowerCycle => {}
             Misbehavior::MeterRollover => {
@@ -83,7 +92,8 @@ impl MisbehaviorState {
         if self.has_zero_meter {
             [0, 0]
         } else {
-            self.get_meter_counts(meters_wh)
+            self.stalled_counts_wh
+                .unwrap_or(self.get_meter_counts(meters_wh))
         }
     }
 }

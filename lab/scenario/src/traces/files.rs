@@ -140,6 +140,7 @@ impl Traces {
             ledgers: LedgerRows {
                 records: read_rows(directory)?,
                 statements: read_rows(directory)?,
+                adjustments: read_rows(directory)?,
                 headers: read_rows(directory)?,
                 saves: read_rows(directory)?,
             },
@@ -189,6 +190,7 @@ impl Traces {
         write_status(&directory.join("status.jsonl"), &self.status)?;
         write_rows(directory, &self.ledgers.records)?;
         write_rows(directory, &self.ledgers.statements)?;
+        write_rows(directory, &self.ledgers.adjustments)?;
         write_rows(directory, &self.ledgers.headers)?;
         write_rows(directory, &self.ledgers.saves)?;
         write_rows(directory, &self.exclusions)?;

@@ -4,10 +4,11 @@ mod files;
 mod rows;
 
 pub use files::{TraceWriter, read_rows, write_gateway_links, write_rows, write_status};
-pub use nexbridge_settlement::Counterparty;
 pub use nexbridge_settlement::rows::{
-    Decimal, HeaderRow, LedgerRows, Money, RecordRow, RecordState, SaveRow, StatementRow, WattHours,
+    AdjustmentRow, Decimal, HeaderRow, LedgerRows, Money, RecordRow, RecordState, SaveRow,
+    StatementRow, WattHours,
 };
+pub use nexbridge_settlement::{AdjustmentCause, Counterparty};
 pub use rows::{
     BatteryRow, ExclusionKind, ExclusionRow, GrossPowerRow, OffsetRow, OpeningRow, PowerRow,
     ResourceRow, RunFigures, StatusRow, TraceRow, ZoneDeliveryRow, ZonePowerRow,

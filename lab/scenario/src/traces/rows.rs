@@ -1,6 +1,6 @@
 //! One row type per file of an output directory.
 
-use nexbridge_settlement::rows::{HeaderRow, RecordRow, SaveRow, StatementRow};
+use nexbridge_settlement::rows::{AdjustmentRow, HeaderRow, RecordRow, SaveRow, StatementRow};
 use nexbridge_types::NodeId;
 use nexbridge_types::zone::{Direction, ZoneId};
 use serde::de::DeserializeOwned;
@@ -94,6 +94,12 @@ impl TraceRow for RecordRow {
 impl TraceRow for StatementRow {
     const FILE_NAME: &'static str = "statements.csv";
     const HEADER: &'static str = "site_id,interval,metered_wh,fair_share_wh,carried_wh,throughput_wh,fair_throughput_wh,money";
+}
+
+impl TraceRow for AdjustmentRow {
+    const FILE_NAME: &'static str = "adjustments.csv";
+    const HEADER: &'static str =
+        "site_id,interval,filing_interval,cause,discharged_wh,charged_wh,money,rounding";
 }
 
 impl TraceRow for SaveRow {

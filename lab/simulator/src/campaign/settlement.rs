@@ -67,8 +67,35 @@ pub fn generate_scenario(timing: &Timing, rng: &mut impl Rng) -> Result<Scenario
         }
         scenario.faults.push(fault);
     }
+    add_adjustment_faults(&mut scenario, rng);
     scenario.faults.retain(|fault| !fault.nodes.is_empty());
     Ok(scenario)
+}
+
+/// Adds causes of adjustments to the sites of the drawn faults. An approval has the times of its fault, so that it excuses nothing.
+fn add_adjustment_faults(scenario: &mut Scenario, rng: &mut impl Rng) {
+    use FaultAction::*;
+    let drawn = Vec::from_iter(
+        scenario
+            .faults
+            .iter()
+            .filter(|fault| fault.duration_s.is_some())
+            .cloned(),
+    );
+    for mut fault in drawn {
+        if !rng.random_bool(0.2) {
+            continue;
+        }
+        fault.nodes.retain(|id| !id.is_gateway());
+        fault.action = choose_item(&[Adjust, MeterStall, MeterZero, BatterySilent], rng);
+        if fault.action == Adjust {
+            fault.value = Some(rng.random_range(1..1_000).into());
+        } else {
+            fault.time_s = round_to_ms((fault.time_s - rng.random_range(0.0..20.0)).max(1.0));
+            fault.duration_s = Some(round_to_ms(rng.random_range(1.0..20.0)));
+        }
+        scenario.faults.push(fault);
+    }
 }
 
 fn draw_fault(

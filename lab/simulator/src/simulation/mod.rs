@@ -424,6 +424,15 @@ impl<'a> Simulation<'a> {
     fn apply_action(&mut self, action: Action) {
         let (now, time_base) = (self.now, self.world.time_base);
         match action {
+            Action::ChangeNode(
+                id,
+                nexbridge_scenario::NodeChange::RequestAdjustment(energy_wh),
+            ) => {
+                let secret = self.authority_secret.clone();
+                self.update_host(id, |host, _| {
+                    host.owner.request_adjustment(energy_wh, &secret)
+                });
+            }
             Action::ChangeNode(id, change) => self.update_host(id, |host, batteries| {
                 host.apply_change((now, time_base), change, batteries)
             }),

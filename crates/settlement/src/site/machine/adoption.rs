@@ -16,7 +16,7 @@ impl SiteSettlement {
             Event::Acknowledged { receipt, is_newest } => {
                 (self.is_enrolled, self.has_gateway_answer) = (true, true);
                 self.unopened_receipt = Some((*receipt, is_newest));
-                self.open_newest_receipt(now);
+                self.open_newest_receipt();
                 let is_unopened = self.unopened_receipt.is_some();
                 if !is_newest && (is_unopened || self.account.is_restored) {
                     self.uplink
@@ -42,7 +42,7 @@ impl SiteSettlement {
     }
 
     /// Adopts `unopened_receipt`, unless it needs a key that an absent neighbor may hold.
-    pub(super) fn open_newest_receipt(&mut self, now: Instant) {
+    pub(super) fn open_newest_receipt(&mut self) {
         let Some((saved, is_newest)) = self.unopened_receipt.take() else {
             return;
         };
@@ -60,28 +60,24 @@ impl SiteSettlement {
             self.unopened_receipt = Some((saved, is_newest));
             return;
         }
-        self.handle_acknowledged(now, &saved, key.unwrap_or_default());
+        self.handle_acknowledged(&saved, key.unwrap_or_default());
         if is_newest {
             self.account.confirm_newest_receipt(*sequence);
             self.has_newest_receipt = true;
         }
     }
 
-    fn handle_acknowledged(
-        &mut self,
-        now: Instant,
-        saved: &AcknowledgedReceipt,
-        key: StatementKey,
-    ) {
+    fn handle_acknowledged(&mut self, saved: &AcknowledgedReceipt, key: StatementKey) {
         let account = &mut self.account;
         if account.adopt_receipt(saved, key, |entry| self.replicas.restore_checkpoint(entry)) {
             // Its draft would continue an older receipt.
             self.clearing = None;
-            // A receipt that waited for the next reading would reveal the time of that reading.
-            let has_paused = self.pause_deadline.is_none_or(|deadline| now > deadline);
-            if let Some((time, reading)) = self
-                .last_reading
-                .filter(|_| !account.is_meter_current && !has_paused)
+            // Otherwise the next receipt would lack a reading of its end.
+            let is_newer = |time| {
+                (account.recorder.as_ref()).is_none_or(|recorder| time >= recorder.get_stale_time())
+            };
+            if let Some((time, reading)) = (self.last_reading)
+                .filter(|(time, _)| !account.is_meter_current() && is_newer(*time))
             {
                 account.handle_reading(time, &reading);
             }

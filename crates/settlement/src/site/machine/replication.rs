@@ -6,7 +6,7 @@ use crate::site::timer::Task;
 use nexbridge_types::Instant;
 use std::time::Duration;
 
-/// How long a site that has the time waits for its store and for absent neighbors to return its readings.
+/// How long a site that has the time waits for its store, the gateways and absent neighbors to return its readings.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a site that has lost its readings files nothing while only absent neighbors may have their replicas.
 /// It must save within 30 s of its connection.
@@ -63,7 +63,7 @@ impl SiteSettlement {
         let Restoration::Waiting {
             deadline,
             battery_readings,
-        } = &self.restoration
+        } = &mut self.restoration
         else {
             let late_readings = self.replicas.take_restored_readings();
             if !late_readings.is_empty() {
@@ -72,7 +72,11 @@ impl SiteSettlement {
             }
             return true;
         };
-        if now < *deadline && (!self.is_store_open || self.replicas.has_awaited_peer()) {
+        // A meter that starts from a new reading does not know the value to which a faulty register may return.
+        let lacks_sample = account.recorder.is_none() && !self.has_gateway_answer;
+        if now < *deadline
+            && (!self.is_store_open || self.replicas.has_awaited_peer() || lacks_sample)
+        {
             return false;
         }
         let mut readings = self.replicas.take_restored_readings();
@@ -85,24 +89,15 @@ impl SiteSettlement {
         {
             recorder.mark_as_estimated(interval);
         }
-        for (read_at, reading) in battery_readings {
-            let time = clock.read(*read_at);
-            if let Some(recorder) = account
-                .recorder
-                .as_mut()
-                .filter(|_| account.is_meter_current)
-            {
-                recorder.advance_to(self.schedule.get_interval(time));
-            }
-            account.handle_reading(time, reading);
-            self.last_reading = Some((time, *reading));
+        for (read_at, reading) in std::mem::take(battery_readings) {
+            self.record_reading(clock.read(read_at), &reading);
         }
         self.restoration = Restoration::Complete;
         true
     }
 
     /// Returns whether the next receipt must wait for absent neighbors, which may hold what the store has lost.
-    pub(super) fn restore_from_replicas(&mut self) -> bool {
+    pub(super) fn restore_from_replicas(&mut self, now: Instant) -> bool {
         if let Some(entry) = self.account.get_entry_without_checkpoint() {
             if let Some(checkpoint) = self.replicas.restore_checkpoint(entry) {
                 self.account.adopt_entry(entry.clone(), Some(checkpoint));
@@ -112,7 +107,9 @@ impl SiteSettlement {
                 return true;
             }
         }
-        let Some(interval) = self.account.find_undivided_interval() else {
+        let unread_interval =
+            (self.clock).and_then(|clock| self.account.find_unread_interval(clock.read(now)));
+        let Some(interval) = self.account.find_undivided_interval().or(unread_interval) else {
             return false;
         };
         let has_replicas = self.replicas.has_returned_reading_from(interval);

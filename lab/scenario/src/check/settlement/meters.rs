@@ -2,7 +2,7 @@
 
 use super::deadlines::SAVE_DEADLINE_S;
 use crate::FaultAction::{
-    BatterySilent, MeterReset, MeterRollover, MeterZero, Pause, Rollback, Wipe,
+    BatterySilent, MeterReset, MeterRollover, MeterStall, MeterZero, Pause, Rollback, Wipe,
 };
 use crate::check::{DISPATCH_DEADLINE_S, Run};
 use std::collections::BTreeMap;
@@ -29,12 +29,29 @@ struct MeterFaults {
     /// The reading gaps that a lost disk causes.
     disk_gaps: Vec<Range<f64>>,
     reset_times: Vec<f64>,
+    /// The register outages in which the battery does not answer, and so stops.
+    silences: Vec<Range<f64>>,
 }
 
 impl MeterFaults {
     fn find_register_outage(&self, time_s: f64) -> Option<&Range<f64>> {
         self.register_outages.iter().find(|outage| {
             outage.start <= time_s + BOUNDARY_ERROR_S && outage.end >= time_s - DISPATCH_DEADLINE_S
+        })
+    }
+
+    /// Whether `time_s` is in a silence that no other fault of the readings comes near, after the battery has stopped,
+    /// and the statements up to `stated_end_s` have the adjustment for it.
+    fn is_adjusted_silence(&self, time_s: f64, stated_end_s: f64) -> bool {
+        self.silences.iter().any(|silence| {
+            let is_near = |other: &&Range<f64>| {
+                other.start <= silence.end + DISPATCH_DEADLINE_S
+                    && other.end >= silence.start - DISPATCH_DEADLINE_S
+            };
+            (silence.start + DISPATCH_DEADLINE_S..silence.end).contains(&time_s)
+                && silence.end + DISPATCH_DEADLINE_S < stated_end_s
+                && self.register_outages.iter().filter(is_near).count() == 1
+                && self.reading_gaps.iter().filter(is_near).count() == 1
         })
     }
 
@@ -92,7 +109,7 @@ impl<'a> Meters<'a> {
         for fault in &run.traces.faults {
             let period = match fault.action {
                 MeterReset | MeterRollover => fault.time_s..fault.time_s,
-                BatterySilent | MeterZero | Pause => fault.time_s..fault.get_end_s(),
+                BatterySilent | MeterStall | MeterZero | Pause => fault.time_s..fault.get_end_s(),
                 action if action.is_kill() => fault.time_s..fault.get_end_s(),
                 _ => continue,
             };
@@ -100,6 +117,9 @@ impl<'a> Meters<'a> {
                 let site_faults = faults.entry(index).or_default();
                 if fault.action.is_battery() {
                     site_faults.register_outages.push(period.clone());
+                }
+                if fault.action == BatterySilent {
+                    site_faults.silences.push(period.clone());
                 }
                 if fault.action == MeterReset {
                     site_faults.reset_times.push(fault.time_s);
@@ -121,12 +141,20 @@ impl<'a> Meters<'a> {
     }
 
     /// The site's true net energy since its opening receipt, and the error that its readings allow.
-    /// `None` if the registers cannot be read near `time_s`.
-    pub fn read_meter(&self, site_index: usize, time_s: f64) -> Option<(f64, f64)> {
+    /// `None` if no register holds that energy. The site's statements reach `stated_end_s`.
+    pub fn read_meter(
+        &self,
+        site_index: usize,
+        time_s: f64,
+        stated_end_s: f64,
+    ) -> Option<(f64, f64)> {
         let run = self.run;
         let snapshot = run.get_snapshots(time_s - 1e-3, time_s + 1e-3).first()?;
         let faults = self.faults.get(&site_index);
-        if faults.is_some_and(|faults| faults.find_register_outage(time_s).is_some()) {
+        if faults.is_some_and(|faults| {
+            faults.find_register_outage(time_s).is_some()
+                && !faults.is_adjusted_silence(time_s, stated_end_s)
+        }) {
             return None;
         }
         let energy_wh = snapshot.rows[site_index].net_energy_wh

@@ -1,10 +1,11 @@
 //! Each site's statements against its records, the headers and the battery models' meters.
 
+use super::adjustments::compute_net_mwh;
 use super::deadlines::SAVE_DEADLINE_S;
 use super::meters::Meters;
 use super::records::orient_record;
 use crate::check::{DISPATCH_DEADLINE_S, Rule, Run};
-use crate::traces::{Decimal, Money, StatementRow, WattHours};
+use crate::traces::{AdjustmentCause, AdjustmentRow, Decimal, Money, StatementRow, WattHours};
 use nexbridge_types::NodeId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
@@ -15,6 +16,26 @@ struct Account<'a> {
     statements: Vec<&'a StatementRow>,
     /// By interval, the sum of the saved and pending records.
     recorded: BTreeMap<u32, (WattHours, Money)>,
+    adjustments: Vec<&'a AdjustmentRow>,
+}
+
+impl Account<'_> {
+    /// Returns the energy and the money that the statements up to `interval` include, and that later records hold.
+    fn sum_later_adjustments(&self, interval: u32) -> (i128, i128) {
+        (self.adjustments.iter())
+            .filter(|row| (row.interval..row.filing_interval).contains(&interval))
+            .fold((0, 0), |(mwh, picos), row| {
+                (mwh + compute_net_mwh(row), picos + row.money.0)
+            })
+    }
+
+    /// Returns what the treasurer has added to the meter's energy in `interval`.
+    fn sum_approved_wh(&self, interval: u32) -> f64 {
+        (self.adjustments.iter())
+            .filter(|row| row.interval == interval && row.cause == AdjustmentCause::Approval)
+            .map(|row| (row.discharged_wh - row.charged_wh) as f64)
+            .sum()
+    }
 }
 
 pub(super) struct Accounts<'a> {
@@ -31,6 +52,11 @@ impl<'a> Accounts<'a> {
         for row in &ledgers.statements {
             if let Some(index) = scenario.find_site_index(row.site_id) {
                 accounts[index].statements.push(row);
+            }
+        }
+        for row in &ledgers.adjustments {
+            if let Some(index) = scenario.find_site_index(row.site_id) {
+                accounts[index].adjustments.push(row);
             }
         }
         for account in &mut accounts {
@@ -64,7 +90,7 @@ impl<'a> Accounts<'a> {
             .filter(|(_, id, _)| !self.recovering.contains(id))
     }
 
-    /// After each receipt, a site's records sum to exactly its position.
+    /// After each receipt, a site's records sum to exactly its position, without the adjustments of later receipts.
     pub fn check_identities(&self) -> Rule {
         let mut rule = Rule::new("position_identity", "there are no statements");
         for (_, id, account) in self.iterate_complete() {
@@ -85,7 +111,8 @@ impl<'a> Accounts<'a> {
                 balance_money += row.money - recorded_money;
                 let ends_receipt =
                     recorded.is_some() || interval as usize + 1 == account.statements.len();
-                let is_cleared = balance_wh.0 == 0 && balance_money.0 == 0;
+                let is_cleared =
+                    (balance_wh.0, balance_money.0) == account.sum_later_adjustments(interval);
                 rule.expect(balance_wh == row.carried_wh && (is_cleared || !ends_receipt), || {
                     format!(
                         "site {id} after interval {interval}: its records leave {balance_wh} Wh and {balance_money} of its position, and it states {} Wh",
@@ -125,9 +152,14 @@ impl<'a> Accounts<'a> {
                 let energy_value = (row.metered_wh - row.fair_share_wh).0 * header.price_per_mwh.0;
                 let throughput_value = (row.throughput_wh - row.fair_throughput_wh).0
                     * header.throughput_price_per_mwh.0;
+                let adjustments = self.accounts[index].adjustments.iter();
+                let rounding_picos: i128 = (adjustments
+                    .filter(|found| found.interval == row.interval))
+                .map(|found| found.rounding.0)
+                .sum();
                 row.fair_share_wh.0 == weight_kwh * header.share_wh_per_kwh.0
                     && row.fair_throughput_wh.0 == weight_kwh * header.throughput_wh_per_kwh.0
-                    && row.money.0 == energy_value + throughput_value
+                    && row.money.0 == energy_value + throughput_value + rounding_picos
             });
             rule.expect(is_correct, || {
                 format!(
@@ -164,10 +196,15 @@ impl<'a> Accounts<'a> {
         }
         for (index, id, account) in self.iterate_complete() {
             let mut stated_wh = 0.0;
+            let stated_end_s = account
+                .statements
+                .last()
+                .map_or(0.0, |row| run.get_interval_end_s(row.interval));
             for interval in run.iterate_intervals() {
                 let end_s = run.get_interval_end_s(interval);
                 let row = account.statements.get(interval as usize);
-                stated_wh += row.map_or(0.0, |row| row.metered_wh.to_f64());
+                stated_wh += row.map_or(0.0, |row| row.metered_wh.to_f64())
+                    - account.sum_approved_wh(interval);
                 let (start_s, due_s) = (end_s - DISPATCH_DEADLINE_S, end_s + SAVE_DEADLINE_S);
                 if !run.topology.is_connected_throughout(index, start_s, due_s)
                     || run.find_save_deadline_s(index, end_s) > due_s
@@ -175,7 +212,9 @@ impl<'a> Accounts<'a> {
                 {
                     continue;
                 }
-                let Some((expected_wh, tolerance_wh)) = meters.read_meter(index, end_s) else {
+                let Some((expected_wh, tolerance_wh)) =
+                    meters.read_meter(index, end_s, stated_end_s)
+                else {
                     continue;
                 };
                 let missing_wh = expected_wh - stated_wh;

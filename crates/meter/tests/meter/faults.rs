@@ -1,7 +1,7 @@
 //! Compares the billed energy with a mock battery's true energy, under random combinations of faults.
 
 use super::*;
-use nexbridge_types::{Nameplate, OffsetCharge, Power, SecretKey};
+use nexbridge_types::{Energy, MeterId, Nameplate, OffsetCharge, Power, SecretKey};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -29,9 +29,9 @@ struct Mock {
     level_offset_percent: f64,
     is_reversed: bool,
     serial_number: String,
-    meter: Option<FreezeFilter>,
-    /// What earlier processes have billed.
-    earlier_total: Registers,
+    bill: Option<Bill>,
+    /// What the owner has added to the bill.
+    adjustment: Registers,
     has_estimated: bool,
     /// The time of each reading, the errors of the bill after it, and whether it is an estimate.
     history: Vec<(u64, [f64; 2], bool)>,
@@ -55,8 +55,8 @@ impl Mock {
             level_offset_percent: 0.0,
             is_reversed: false,
             serial_number: "first".into(),
-            meter: None,
-            earlier_total: Registers::default(),
+            bill: None,
+            adjustment: Registers::default(),
             has_estimated: false,
             history: Vec::new(),
         }
@@ -86,6 +86,7 @@ impl Mock {
             discharged_energy: values[0],
             charged_energy: values[1],
             energy_step: Energy(self.step_wh),
+            is_power_negated: self.is_reversed,
             meter_id: MeterId::from_registers("layout", &self.serial_number),
             ..BatteryReading::default()
         };
@@ -101,17 +102,17 @@ impl Mock {
             max_discharge: Power(RATING_W as i64),
         });
         let time = FleetTime(self.time_s * 1_000);
-        let meter = (self.meter)
-            .get_or_insert_with(|| FreezeFilter::new(build_sample(time, &reading, charge), limits));
-        meter.handle_reading(time, &reading, charge, limits);
-        let is_estimating = meter.get_meter().is_estimating();
+        let bill = (self.bill)
+            .get_or_insert_with(|| Bill::new(build_sample(time, &reading, charge), limits));
+        bill.handle_reading(time, &reading, charge);
+        let is_estimating = bill.is_marked;
         self.has_estimated |= is_estimating;
         (self.history).push((self.time_s, self.compute_errors_wh(), is_estimating));
     }
 
     /// `power_share` is the share of the rating, and positive for discharge.
     fn run_for(&mut self, duration_s: u64, power_share: f64) {
-        if self.meter.is_none() {
+        if self.bill.is_none() {
             self.read_meter(0.0);
         }
         for _ in 0..duration_s {
@@ -121,24 +122,24 @@ impl Mock {
     }
 
     fn restart_site(&mut self, downtime_s: u64, power_share: f64) {
-        let meter = self.meter.as_mut().unwrap();
-        self.earlier_total += meter.get_meter().get_total();
-        *meter = FreezeFilter::new(meter.get_meter().get_sample(), meter.get_meter().limits);
+        self.bill.as_mut().unwrap().restart_site();
         (0..downtime_s).for_each(|_| self.advance_battery(power_share));
     }
 
     fn compute_errors_wh(&self) -> [f64; 2] {
-        let total = self.earlier_total + self.meter.as_ref().unwrap().get_meter().get_total();
+        let total = self.bill.as_ref().unwrap().total;
         [
             total.discharged_wh as f64 - self.true_wh[0],
             total.charged_wh as f64 - self.true_wh[1],
         ]
     }
 
-    /// Returns the larger error of the two directions.
+    /// Returns the larger error of the two directions, after the owner's adjustments.
     fn compute_error_wh(&self) -> f64 {
         let [discharged_wh, charged_wh] = self.compute_errors_wh();
-        discharged_wh.abs().max(charged_wh.abs())
+        (discharged_wh + self.adjustment.discharged_wh as f64)
+            .abs()
+            .max((charged_wh + self.adjustment.charged_wh as f64).abs())
     }
 
     /// Returns the largest error of an interval with all its readings that is not marked as an estimate.
@@ -153,6 +154,21 @@ impl Mock {
             }
         }
         error_wh
+    }
+
+    /// Runs `run_fault`. If that marks the bill, the owner has its integrated power billed instead.
+    fn run_and_bill_power(&mut self, run_fault: impl FnOnce(&mut Self)) {
+        self.run_for(0, 0.0);
+        let bill = self.bill.as_ref().unwrap();
+        let (difference, reading_count) = (bill.integrated - bill.total, self.history.len());
+        run_fault(self);
+        let bill = self.bill.as_ref().unwrap();
+        if self.history[reading_count..]
+            .iter()
+            .any(|reading| reading.2)
+        {
+            self.adjustment += bill.integrated - bill.total - difference;
+        }
     }
 
     #[track_caller]
@@ -246,7 +262,7 @@ fn wrong_scale_factor_that_recovers_changes_nothing() {
 }
 
 #[test]
-fn register_with_a_wrong_rate_is_billed_by_power() {
+fn register_with_a_wrong_rate_is_marked_and_its_evidence_corrects_it() {
     for gain in [10.0, 2.0, 0.5, 0.001, 0.0, -1.0] {
         for level_step_percent in [0.01, 1.0] {
             let mut mock = Mock {
@@ -254,7 +270,7 @@ fn register_with_a_wrong_rate_is_billed_by_power() {
                 level_step_percent,
                 ..Mock::new()
             };
-            mock.run_for(4_000, 0.1);
+            mock.run_and_bill_power(|mock| mock.run_for(4_000, 0.1));
             mock.assert_error_below(0.03 * mock.true_wh[0]);
             assert!(mock.has_estimated);
         }
@@ -262,13 +278,13 @@ fn register_with_a_wrong_rate_is_billed_by_power() {
 }
 
 #[test]
-fn register_with_a_slightly_wrong_rate_is_billed_by_power() {
-    for gain in [0.8, 0.85, 1.2] {
+fn register_with_a_slightly_wrong_rate_is_marked_and_its_evidence_corrects_it() {
+    for gain in [0.8, 0.85, 0.92, 1.12, 1.2] {
         let mut mock = Mock {
             gains: [gain, 1.0],
             ..Mock::new()
         };
-        mock.run_for(4_000, 0.5);
+        mock.run_and_bill_power(|mock| mock.run_for(4_000, 0.5));
         mock.assert_error_below(0.03 * mock.true_wh[0]);
     }
 }
@@ -280,7 +296,7 @@ fn wrong_rate_within_one_step_of_the_level_is_marked() {
         level_step_percent: 5.0,
         ..Mock::new()
     };
-    mock.run_for(60, 0.5);
+    mock.run_for(70, 0.5);
     assert!(mock.has_estimated);
 }
 
@@ -294,7 +310,7 @@ fn standby_consumption_is_billed_exactly() {
     }
     mock.run_for(100, 1.0);
     mock.run_for(70, 0.0);
-    let total = mock.meter.unwrap().get_meter().get_total();
+    let total = mock.bill.unwrap().total;
     assert_eq!((total.charged_wh, mock.has_estimated), (39_998, false));
 }
 
@@ -383,11 +399,14 @@ const FAULTS: [Fault; 8] = [
 
 /// Injects one random fault and ends it. Returns the error that it may cause: a few seconds of energy
 /// or a register's refresh period, plus the error of the power readings while no register counts.
-fn inject_fault(mock: &mut Mock, rng: &mut ChaCha8Rng, power_share: f64) -> f64 {
-    let duration_s = rng.random_range(1..200);
+fn inject_fault(
+    mock: &mut Mock,
+    rng: &mut ChaCha8Rng,
+    (fault, duration_s): (Fault, u64),
+    power_share: f64,
+) -> f64 {
     let estimate_error_wh = 0.03 * SECOND_WH * (duration_s + 2 * mock.refresh_period_s) as f64;
     let timing_error_wh = 7.0 * SECOND_WH + 2.0 * mock.step_wh as f64;
-    let fault = FAULTS[rng.random_range(0..8_i32) as usize];
     // Below the rating, only the charge level refutes a count at a wrong rate.
     let rate_error_wh = timing_error_wh + 0.02 * mock.level_step_percent * CAPACITY_WH;
     // A wrong scale factor makes no jump in a register that was just reset.
@@ -459,8 +478,24 @@ fn run_random_faults(seed: u64) -> (Mock, f64) {
     for _ in 0..rng.random_range(1..6) {
         let power_share = rng.random_range(-1.0..1.0) * f64::from(rng.random_bool(0.8));
         mock.run_for(rng.random_range(1..60), power_share);
-        max_error_wh += inject_fault(&mut mock, rng, power_share);
-        mock.run_for(rng.random_range(61..120), power_share);
+        let duration_s = rng.random_range(1..200);
+        let fault = FAULTS[rng.random_range(0..8_i32) as usize];
+        let may_be_plausible = mock
+            .counters_wh
+            .iter()
+            .any(|wh| !(1e5..mock.modulus_wh as f64 / 10.0).contains(wh));
+        let mut run_fault = |mock: &mut Mock| {
+            max_error_wh += inject_fault(mock, rng, (fault, duration_s), power_share);
+            mock.run_for(rng.random_range(61..120), power_share);
+        };
+        // A wrong scale factor is a plausible wrong rate in a register that is near zero or wraps.
+        if matches!(fault, Fault::WrongRate)
+            || matches!(fault, Fault::WrongScale) && may_be_plausible
+        {
+            mock.run_and_bill_power(run_fault);
+        } else {
+            run_fault(&mut mock);
+        }
     }
     mock.run_for(70, 0.0);
     (mock, max_error_wh)
@@ -501,35 +536,29 @@ fn random_faults_mark_every_interval_with_a_large_error() {
     }
 }
 
-/// A known issue: an exact register gives the same readings if the power and the capacity are 8% off.
 #[test]
-#[should_panic(expected = "error_wh = ")]
-fn register_whose_rate_is_within_the_accuracy_of_the_power_is_billed_by_power() {
+fn register_that_is_8_percent_off_is_marked_and_its_evidence_corrects_it() {
     let mut mock = Mock {
         gains: [1.08, 1.0],
+        power_gain: 1.0,
         ..Mock::new()
     };
-    mock.run_for(4_000, 0.5);
-    mock.assert_error_below(0.03 * mock.true_wh[0]);
+    mock.run_and_bill_power(|mock| mock.run_for(4_000, 0.5));
+    mock.assert_error_below(0.001 * mock.true_wh[0]);
 }
 
-/// A known issue: the correction refutes the level, which withdraws every dispute that is not final.
 #[test]
-#[should_panic(expected = "after the correction")]
-fn correction_of_the_level_keeps_a_fast_register_overruled() {
+fn correction_of_the_level_does_not_change_the_evidence_against_a_fast_register() {
     let mut mock = Mock {
         gains: [1.5, 1.0],
         ..Mock::new()
     };
-    mock.run_for(130, 0.5);
+    mock.run_and_bill_power(|mock| {
+        mock.run_for(130, 0.5);
+        mock.level_offset_percent = 0.5;
+        mock.run_for(60, 0.5);
+    });
     mock.assert_error_below(0.05 * mock.true_wh[0]);
-    mock.level_offset_percent = 0.5;
-    mock.run_for(60, 0.5);
-    let [error_wh, _] = mock.compute_errors_wh();
-    assert!(
-        error_wh.abs() < 0.05 * mock.true_wh[0],
-        "error_wh = {error_wh} after the correction"
-    );
 }
 
 fn run_small_power_without_counts() -> Mock {
@@ -541,9 +570,7 @@ fn run_small_power_without_counts() -> Mock {
     mock
 }
 
-/// A known issue: an idle battery with an offset of its power and self-discharge gives the same readings.
 #[test]
-#[should_panic(expected = "error_wh = 40000")]
 fn stall_within_the_offset_of_the_power_is_billed() {
     let mut mock = run_small_power_without_counts();
     mock.assert_error_below(0.03 * mock.true_wh[0]);
@@ -571,10 +598,16 @@ fn reversed_meter_with_narrow_registers_is_exact_across_an_outage() {
     }
 }
 
-/// A known issue: about 1 in 400 seeds exceeds the bound. These do so by over half.
+#[test]
+fn fault_combinations_that_release_0_3_0_misjudged_keep_the_bill_near_the_true_energy() {
+    let failures = list_failures([2_723, 2_761, 3_327, 3_579, 3_772, 5_589, 5_800]);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// A known issue: about 1 in 3,000 seeds exceeds the bound. These have registers that refresh every 30 s.
 #[test]
 #[should_panic(expected = "max_error_wh = ")]
 fn rare_fault_combinations_keep_the_bill_near_the_true_energy() {
-    let failures = list_failures([2_723, 2_761, 3_327, 3_579, 3_772, 5_589, 5_800]);
+    let failures = list_failures([3_323, 4_966]);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }

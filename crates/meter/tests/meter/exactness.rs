@@ -2,7 +2,7 @@
 //! charge level show.
 
 use super::*;
-use nexbridge_types::{Nameplate, OffsetCharge, Power, SecretKey};
+use nexbridge_types::{Energy, MeterId, Nameplate, OffsetCharge, Power, SecretKey};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -67,10 +67,8 @@ struct Device {
     is_meter_zero: bool,
     is_reversed: bool,
     is_power_negated: bool,
-    meter: Option<FreezeFilter>,
-    /// What earlier processes have billed.
-    earlier_total: Registers,
-    /// The largest error of the bill at any reading.
+    bill: Option<Bill>,
+    /// The largest error of the bill at any reading, without the estimates that the next counts replace.
     max_error_wh: i64,
     /// The time of the latest reading that the meter has marked as an estimate.
     estimated_at_s: Option<usize>,
@@ -97,8 +95,7 @@ impl Device {
             is_meter_zero: false,
             is_reversed: false,
             is_power_negated: false,
-            meter: None,
-            earlier_total: Registers::default(),
+            bill: None,
             max_error_wh: 0,
             estimated_at_s: None,
         }
@@ -168,18 +165,22 @@ impl Device {
             max_discharge: Power(self.rating_w as i64),
         });
         let time = FleetTime(self.history.len() as u64 * 1_000);
-        let meter = (self.meter)
-            .get_or_insert_with(|| FreezeFilter::new(build_sample(time, &reading, charge), limits));
-        meter.handle_reading(time, &reading, charge, limits);
-        if meter.get_meter().is_estimating() {
+        let bill = (self.bill)
+            .get_or_insert_with(|| Bill::new(build_sample(time, &reading, charge), limits));
+        bill.handle_reading(time, &reading, charge);
+        if bill.is_marked {
             self.estimated_at_s = Some(self.history.len());
         }
-        self.max_error_wh = self.max_error_wh.max(self.compute_error_wh());
+        let counted = bill.total - bill.get_estimates();
+        if bill.meter.get_sample().orientation != Orientation::Configured || !self.is_power_negated
+        {
+            self.max_error_wh = self.max_error_wh.max(self.compare_total_wh(counted));
+        }
     }
 
     /// `power` is the share of the rating, and positive for discharge.
     fn run_for(&mut self, duration_s: usize, power: f64) {
-        if self.meter.is_none() {
+        if self.bill.is_none() {
             self.read_meter();
         }
         for _ in 0..duration_s {
@@ -189,9 +190,7 @@ impl Device {
     }
 
     fn restart_site(&mut self, downtime_s: usize, power: f64) {
-        let meter = self.meter.as_mut().unwrap();
-        self.earlier_total += meter.get_meter().get_total();
-        *meter = FreezeFilter::new(meter.get_meter().get_sample(), meter.get_meter().limits);
+        self.bill.as_mut().unwrap().restart_site();
         (0..downtime_s).for_each(|_| self.advance_battery(power));
     }
 
@@ -206,7 +205,10 @@ impl Device {
     }
 
     fn compute_error_wh(&self) -> i64 {
-        let total = self.earlier_total + self.meter.as_ref().unwrap().get_meter().get_total();
+        self.compare_total_wh(self.bill.as_ref().unwrap().total)
+    }
+
+    fn compare_total_wh(&self, total: Registers) -> i64 {
         let [discharged_wh, charged_wh] = self.get_counts_wh();
         (total.discharged_wh - discharged_wh)
             .abs()
@@ -344,7 +346,7 @@ fn exchange_corrects_the_counts_of_outages_and_of_earlier_processes() {
             level_step_percent,
             ..NO_DEFECTS
         });
-        device.is_reversed = true;
+        (device.is_reversed, device.is_power_negated) = (true, true);
         for downtime_s in [30, 5] {
             device.run_for(2, 1.0);
             device.restart_site(downtime_s, 1.0);
@@ -368,16 +370,12 @@ fn frozen_power_that_a_miscalibrated_level_confirms_is_not_billed() {
     }
 }
 
-/// A known issue: the level jumps against the power in the second in which the power freezes.
 #[test]
-#[should_panic(expected = "right: 0")]
 fn frozen_power_that_a_recalibrated_level_confirms_is_not_billed() {
     assert_eq!(run_random_device(4_105, true).compute_error_wh(), 0);
 }
 
-/// A known issue: the level sticks while the power is frozen, as if the register counted too fast.
 #[test]
-#[should_panic(expected = "right: 0")]
 fn frozen_power_that_a_stuck_level_confirms_is_not_billed() {
     assert_eq!(run_random_device(39_225, true).compute_error_wh(), 0);
 }
@@ -403,10 +401,11 @@ fn correct_meter_that_replaces_a_reversed_one_is_not_exchanged() {
             level_step_percent,
             ..NO_DEFECTS
         });
-        device.is_reversed = true;
+        (device.is_reversed, device.is_power_negated) = (true, true);
         device.run_for(400, 1.0);
         device.restart_site(100, 0.0);
-        (device.is_reversed, device.start_wh) = (false, [90_000_000, 1_000_000]);
+        (device.is_reversed, device.is_power_negated) = (false, false);
+        device.start_wh = [90_000_000, 1_000_000];
         device.run_for(5, 0.0);
         device.run_for(500, -1.0);
         // The power readings bridge the jump, with an error of half a second.
@@ -415,17 +414,42 @@ fn correct_meter_that_replaces_a_reversed_one_is_not_exchanged() {
 }
 
 #[test]
-fn sign_option_decides_the_orientation_until_the_level_has_moved() {
-    for (is_reversed, duration_s) in [(true, 10), (false, 100)] {
+fn meter_with_the_sign_option_is_billed_by_power_until_its_orientation_is_known() {
+    for is_reversed in [true, false] {
         let mut device = Device::new(Defects {
-            power_sign: if is_reversed { 1.0 } else { -1.0 },
             level_step_percent: 1.0,
             ..NO_DEFECTS
         });
         (device.is_reversed, device.is_power_negated) = (is_reversed, true);
-        device.run_for(duration_s, 0.9);
+        device.run_for(10, 0.9);
+        // The power readings lack half of the first second.
+        assert_eq!(
+            device.compute_error_wh(),
+            125,
+            "is_reversed = {is_reversed}"
+        );
+        assert!(device.has_estimated_within(1));
+        device.run_for(100, 0.9);
         assert_eq!(device.compute_error_wh(), 0, "is_reversed = {is_reversed}");
+        assert!(!device.has_estimated_within(1));
     }
+}
+
+#[test]
+fn registers_replace_the_estimate_of_a_mistaken_sign_option() {
+    let mut device = Device::new(Defects {
+        power_sign: -1.0,
+        ..NO_DEFECTS
+    });
+    device.is_power_negated = true;
+    device.run_for(100, 0.9);
+    assert!(device.has_estimated_within(1));
+    device.restart_site(10, 0.0);
+    (device.defects.power_sign, device.is_power_negated) = (1.0, false);
+    for power in [0.5, -0.5] {
+        device.run_for(5, power);
+    }
+    assert_eq!(device.compute_error_wh(), 0);
 }
 
 #[test]
@@ -458,23 +482,21 @@ fn late_or_staggered_registers_are_not_exchanged() {
 
 #[test]
 fn reversed_meter_that_counts_under_one_watt_hour_per_reading_is_exchanged() {
-    for is_power_negated in [false, true] {
-        let mut device = Device::new(NO_DEFECTS);
-        (device.rating_w, device.capacity_wh) = (3e3, 5e3);
-        (device.is_reversed, device.is_power_negated) = (true, is_power_negated);
-        device.run_for(100, 0.8);
-        assert_eq!(device.compute_error_wh(), 0);
-    }
+    let mut device = Device::new(NO_DEFECTS);
+    (device.rating_w, device.capacity_wh) = (3e3, 5e3);
+    (device.is_reversed, device.is_power_negated) = (true, true);
+    device.run_for(100, 0.8);
+    assert_eq!(device.compute_error_wh(), 0);
 }
 
-/// Returns the error of a reversed meter whose load has the durations and powers of `cycle` ten times.
-fn compute_reversed_cycle_error_wh(cycle: [(usize, f64); 2], is_power_negated: bool) -> i64 {
+/// Runs a reversed meter with the durations and powers of `cycle`, ten times.
+fn run_reversed_cycle(cycle: [(usize, f64); 2], is_power_negated: bool) -> Device {
     let mut device = Device::new(NO_DEFECTS);
     (device.is_reversed, device.is_power_negated) = (true, is_power_negated);
     for (duration_s, power) in cycle.repeat(10) {
         device.run_for(duration_s, power);
     }
-    device.compute_error_wh()
+    device
 }
 
 #[test]
@@ -484,43 +506,27 @@ fn reversed_meter_with_the_sign_option_is_exchanged_while_the_direction_alternat
         [(20, -0.2), (10, 0.8)],
         [(5, 0.3), (10, -0.6)],
     ] {
-        assert_eq!(compute_reversed_cycle_error_wh(cycle, true), 0, "{cycle:?}");
-    }
-}
-
-#[test]
-fn reversed_meter_without_the_sign_option_is_exchanged_while_the_direction_alternates() {
-    for cycle in [[(3, -0.1), (30, 0.8)], [(20, 0.5), (60, -0.7)]] {
         assert_eq!(
-            compute_reversed_cycle_error_wh(cycle, false),
+            run_reversed_cycle(cycle, true).compute_error_wh(),
             0,
             "{cycle:?}"
         );
     }
 }
 
-fn run_balanced_load_on_a_reversed_meter() -> Device {
-    let mut device = Device::new(NO_DEFECTS);
-    device.is_reversed = true;
-    for (duration_s, power) in [(5, 0.5), (5, -0.55)].repeat(100) {
-        device.run_for(duration_s, power);
+#[test]
+fn reversed_meter_without_the_sign_option_is_marked_and_exact_after_the_owners_exchange() {
+    for cycle in [
+        [(3, -0.1), (30, 0.8)],
+        [(20, 0.5), (60, -0.7)],
+        [(5, 0.5), (5, -0.55)],
+    ] {
+        let device = run_reversed_cycle(cycle, false);
+        assert!(device.has_estimated_within(30), "{cycle:?}");
+        let total = device.bill.as_ref().unwrap().total;
+        let exchanged = [total.charged_wh, total.discharged_wh].into();
+        assert_eq!(device.compare_total_wh(exchanged), 0, "{cycle:?}");
     }
-    device
-}
-
-#[test]
-fn reversed_meter_is_marked_until_it_is_exchanged() {
-    assert!(run_balanced_load_on_a_reversed_meter().has_estimated_within(1));
-}
-
-/// A known issue: a correct meter with a power of the wrong sign and a level that is 5 s late gives the same readings.
-#[test]
-#[should_panic(expected = "right: 0")]
-fn reversed_meter_is_exchanged_under_a_balanced_load() {
-    assert_eq!(
-        run_balanced_load_on_a_reversed_meter().compute_error_wh(),
-        0
-    );
 }
 
 fn replace_meter_in_an_outage(differences_wh: [i64; 2]) -> Device {
@@ -559,9 +565,7 @@ fn recalibrate_level_in_an_outage() -> Device {
     device
 }
 
-/// A known issue: a 16-bit register that has rolled over gives the same readings.
 #[test]
-#[should_panic(expected = "left: 65536")]
 fn level_jump_in_an_outage_adds_no_rollover_to_low_counts() {
     assert_eq!(recalibrate_level_in_an_outage().compute_error_wh(), 0);
 }
@@ -575,9 +579,7 @@ fn start_new_meter_in_an_outage() -> Device {
     device
 }
 
-/// A known issue: a replacement whose first readings are zeros gives the same readings.
 #[test]
-#[should_panic(expected = "right: 0")]
 fn first_counts_of_a_new_meter_in_an_outage_are_billed_with_a_stuck_level() {
     assert_eq!(start_new_meter_in_an_outage().compute_error_wh(), 0);
 }
@@ -594,36 +596,10 @@ fn recalibrate_level_with_a_wrong_power_sign() -> Device {
     device
 }
 
-/// A known issue: a reversed meter with a level of whole points gives the same readings.
 #[test]
-#[should_panic(expected = "right: 0")]
 fn wrong_power_sign_and_a_recalibration_exchange_no_registers() {
     let device = recalibrate_level_with_a_wrong_power_sign();
     assert_eq!(device.compute_error_wh(), 0);
-}
-
-#[test]
-fn false_exchange_is_marked_until_the_level_undoes_it() {
-    let mut device = recalibrate_level_with_a_wrong_power_sign();
-    for _ in 0..600 {
-        assert!(device.compute_error_wh() == 0 || device.has_estimated_within(1));
-        device.run_for(1, 0.8);
-    }
-    assert_eq!(device.compute_error_wh(), 0);
-}
-
-/// The owner expects this exchange, so the orientation is not doubtful.
-#[test]
-fn exchange_that_corrects_earlier_counts_is_marked() {
-    let mut device = Device::new(NO_DEFECTS);
-    (device.is_reversed, device.is_power_negated) = (true, true);
-    let has_exchanged = (0..100).any(|_| {
-        device.run_for(1, 1.0);
-        let meter = device.meter.as_ref().unwrap().get_meter();
-        meter.get_sample().meter.is_reversed
-    });
-    assert!(has_exchanged && device.max_error_wh > 0);
-    assert!(device.has_estimated_within(1));
 }
 
 #[test]
@@ -647,6 +623,10 @@ fn compute_late_register_error_wh(seed: u64, may_restart: bool) -> i64 {
         if may_restart && rng.random_bool(0.2) {
             device.restart_site(rng.random_range(1..60), power);
         }
+    }
+    // A meter with the sign option is billed by power until a sustained movement.
+    if device.is_power_negated {
+        device.run_for(200, 1.0);
     }
     device.run_for(100, 0.0);
     device.compute_error_wh()

@@ -19,28 +19,8 @@ fn build_unknown_charge(time_ms: u64) -> MaskedCharge {
 
 /// Feeds `(second, value)` to the discharge register. A restart precedes each gap of over 3 s.
 fn measure_samples_wh(samples: impl IntoIterator<Item = (i64, i64)>, power_w: i64) -> i64 {
-    let (mut meter, mut earlier_wh) = (None::<Meter>, 0);
-    for (second, value_wh) in samples {
-        let reading = BatteryReading {
-            power: Power(power_w),
-            discharged_energy: Energy(value_wh),
-            charged_energy: Energy(7_000_000),
-            ..BatteryReading::default()
-        };
-        let (time, registers) = (FleetTime(second as u64 * 1_000), read_registers(&reading));
-        let meter = meter.get_or_insert_with(|| {
-            Meter::new(
-                Sample::new(time, registers, build_unknown_charge(0)),
-                build_limits(),
-            )
-        });
-        if time.0 > meter.time.0 + 3_000 {
-            earlier_wh += meter.get_total().discharged_wh;
-            *meter = Meter::new(meter.get_sample(), build_limits());
-        }
-        meter.handle_reading(time, &reading, build_unknown_charge(time.0), build_limits());
-    }
-    earlier_wh + meter.unwrap().get_total().discharged_wh
+    let readings = (samples.into_iter()).map(|(second, wh)| (second, power_w, [wh, 7_000_000]));
+    measure_registers_wh(readings)[0]
 }
 
 /// Measures 100 s of full power. `distort` maps the second and the true value to the shown one.
@@ -104,12 +84,12 @@ fn reset_loses_nothing() {
                 "{start_wh} {reset_s}"
             );
         }
-        let reset_behind_zeros = |second, wh| match second {
-            ..10 => wh,
-            10..60 => 0,
-            _ => 200 * (second - 15),
-        };
-        assert_eq!(measure_wh(start_wh, reset_behind_zeros), 20_000);
+        let reset_behind_zeros = (0..=100).map(|second| match second {
+            ..10 => (second, POWER_W, [start_wh + 200 * second, 7_000_000]),
+            10..60 => (second, POWER_W, [0, 0]),
+            _ => (second, POWER_W, [200 * (second - 15), 0]),
+        });
+        assert_eq!(measure_registers_wh(reset_behind_zeros), [20_000, 0]);
     }
 }
 
@@ -172,33 +152,28 @@ fn replaced_meter_books_no_jump() {
 
 /// Feeds `(second, power_w, [discharged_wh, charged_wh])`, with a restart before each gap of over 3 s.
 fn measure_registers_wh(readings: impl IntoIterator<Item = (i64, i64, [i64; 2])>) -> [i64; 2] {
-    let (mut meter, mut total) = (None::<Meter>, Registers::default());
-    for (second, power_w, [discharged_wh, charged_wh]) in readings {
-        let reading = BatteryReading {
-            power: Power(power_w),
-            discharged_energy: Energy(discharged_wh),
-            charged_energy: Energy(charged_wh),
-            ..BatteryReading::default()
-        };
-        let sample = Sample::new(
+    let mut bill = None;
+    for (second, power_w, values_wh) in readings {
+        let (time, reading) = (
             FleetTime(second as u64 * 1_000),
-            read_registers(&reading),
-            build_unknown_charge(0),
+            build_reading(power_w, values_wh),
         );
-        let meter = meter.get_or_insert_with(|| Meter::new(sample, build_limits()));
-        if sample.time.0 > meter.time.0 + 3_000 {
-            total += meter.get_total();
-            *meter = Meter::new(meter.get_sample(), build_limits());
-        }
-        meter.handle_reading(
-            sample.time,
-            &reading,
-            build_unknown_charge(sample.time.0),
-            build_limits(),
-        );
+        let charge = build_unknown_charge(time.0);
+        let bill = bill
+            .get_or_insert_with(|| Bill::new(build_sample(time, &reading, charge), build_limits()));
+        bill.restart_before(time);
+        bill.handle_reading(time, &reading, charge);
     }
-    total += meter.unwrap().get_total();
-    [total.discharged_wh, total.charged_wh]
+    bill.unwrap().total.to_array()
+}
+
+fn build_reading(power_w: i64, [discharged_wh, charged_wh]: [i64; 2]) -> BatteryReading {
+    BatteryReading {
+        power: Power(power_w),
+        discharged_energy: Energy(discharged_wh),
+        charged_energy: Energy(charged_wh),
+        ..BatteryReading::default()
+    }
 }
 
 #[test]
@@ -238,24 +213,13 @@ fn zeros_are_a_reset_only_if_they_end_when_the_battery_starts_to_move() {
 
 #[test]
 fn count_from_zero_to_the_old_value_is_a_reset_although_the_charge_level_is_constant() {
-    let build_reading = |power_w, value_wh| BatteryReading {
-        power: Power(power_w),
-        discharged_energy: Energy(value_wh),
-        ..BatteryReading::default()
-    };
-    let registers = read_registers(&build_reading(0, 60));
-    let baseline = Sample::new(FleetTime(0), registers, MaskedCharge(0));
-    let mut meter = Meter::new(baseline, build_limits());
+    let baseline = Sample::new(FleetTime(0), [60, 0].into(), MaskedCharge(0));
+    let mut bill = Bill::new(baseline, build_limits());
     for (time_ms, power_w, value_wh) in [(1_000, 0, 0), (2_000, POWER_W, 60)] {
-        let reading = build_reading(power_w, value_wh);
-        meter.handle_reading(
-            FleetTime(time_ms),
-            &reading,
-            MaskedCharge(0),
-            build_limits(),
-        );
+        let reading = build_reading(power_w, [value_wh, 0]);
+        bill.handle_reading(FleetTime(time_ms), &reading, MaskedCharge(0));
     }
-    assert_eq!(meter.get_total().discharged_wh, 60);
+    assert_eq!(bill.total.discharged_wh, 60);
 }
 
 #[test]
@@ -308,47 +272,51 @@ fn rollover_that_fits_the_power_is_preferred_to_a_reset_that_needs_a_peak() {
         max_charge: power,
         max_discharge: power,
     });
-    let mut meter = None;
+    let baseline = Sample::new(
+        FleetTime(0),
+        [203_000, 9_000].into(),
+        build_unknown_charge(0),
+    );
+    let mut bill = Bill::new(baseline, limits);
     for (time_ms, value_wh) in [(0, 203_000), (1_000, 211_000), (2_000, 219_000 % 65_536)] {
-        let reading = BatteryReading {
-            power,
-            discharged_energy: Energy(value_wh),
-            charged_energy: Energy(9_000),
-            ..BatteryReading::default()
-        };
-        let sample = Sample::new(
-            FleetTime(time_ms),
-            read_registers(&reading),
-            build_unknown_charge(0),
-        );
-        let meter = meter.get_or_insert_with(|| Meter::new(sample, limits));
-        meter.handle_reading(
-            sample.time,
-            &reading,
-            build_unknown_charge(sample.time.0),
-            limits,
-        );
+        let reading = build_reading(power.0, [value_wh, 9_000]);
+        bill.handle_reading(FleetTime(time_ms), &reading, build_unknown_charge(time_ms));
     }
-    assert_eq!(meter.unwrap().get_total().discharged_wh, 16_000);
+    assert_eq!(bill.total.discharged_wh, 16_000);
 }
 
 /// Measures 20 minutes without readings, in which the stored energy decreases by `decrease_wh`.
 fn measure_gap_wh(start_wh: [i64; 2], end_wh: [i64; 2], decrease_wh: i64) -> [i64; 2] {
-    let mask = ChargeMask::from_secret(&SecretKey::from_bytes([7; 32]));
-    let [start_charge, end_charge] = [0, decrease_wh]
-        .map(|wh| mask.mask_charge(OffsetCharge::from_percent(50.0 - wh as f64 / 7_200.0)));
-    let [start, end] = [start_wh, end_wh].map(|[discharged_wh, charged_wh]| BatteryReading {
-        discharged_energy: Energy(discharged_wh),
-        charged_energy: Energy(charged_wh),
-        ..BatteryReading::default()
-    });
-    let baseline = Sample::new(FleetTime(0), read_registers(&start), start_charge);
-    let mut meter = Meter::new(baseline, build_limits());
+    let baseline = Sample::new(FleetTime(0), start_wh.into(), mask_level(0));
+    measure_gap_after_wh(baseline, end_wh, decrease_wh)
+}
+
+fn mask_level(decrease_wh: i64) -> MaskedCharge {
+    ChargeMask::from_secret(&SecretKey::from_bytes([7; 32])).mask_charge(
+        OffsetCharge::from_percent(50.0 - decrease_wh as f64 / 7_200.0),
+    )
+}
+
+fn measure_gap_after_wh(baseline: Sample, end_wh: [i64; 2], decrease_wh: i64) -> [i64; 2] {
+    let mut bill = Bill::new(baseline, build_limits());
     for second in 1_200..1_210 {
-        meter.handle_reading(FleetTime(second * 1_000), &end, end_charge, build_limits());
+        let (time, reading) = (FleetTime(second * 1_000), build_reading(0, end_wh));
+        bill.handle_reading(time, &reading, mask_level(decrease_wh));
     }
-    let total = meter.get_total();
-    [total.discharged_wh, total.charged_wh]
+    bill.total.to_array()
+}
+
+/// The same for registers of which the site has seen one roll over.
+fn measure_narrow_gap_wh(start_wh: [i64; 2], end_wh: [i64; 2], decrease_wh: i64) -> [i64; 2] {
+    let baseline = Sample::new(FleetTime(0), [65_500, 9].into(), mask_level(0));
+    let mut bill = Bill::new(baseline, build_limits());
+    for (time_ms, value_wh) in [(0, 65_500), (1_000, 164)] {
+        let reading = build_reading(POWER_W, [value_wh, 9]);
+        bill.handle_reading(FleetTime(time_ms), &reading, mask_level(0));
+    }
+    let mut sample = bill.meter.get_sample();
+    (0..2).for_each(|index| sample.registers[index].value_wh = start_wh[index]);
+    measure_gap_after_wh(sample, end_wh, decrease_wh)
 }
 
 #[test]
@@ -366,10 +334,10 @@ fn unobserved_rollovers_are_exact_for_any_energy_and_efficiency() {
         let end_wh = (20_000 + energy_wh) % 65_536;
         for efficiency_percent in [92, 98] {
             let decrease_wh = energy_wh * 100 / efficiency_percent;
-            let measured_wh = measure_gap_wh([20_000, 300], [end_wh, 300], decrease_wh);
+            let measured_wh = measure_narrow_gap_wh([20_000, 300], [end_wh, 300], decrease_wh);
             assert_eq!(measured_wh, [energy_wh, 0]);
             let increase_wh = energy_wh * efficiency_percent / 100;
-            let measured_wh = measure_gap_wh([300, 20_000], [300, end_wh], -increase_wh);
+            let measured_wh = measure_narrow_gap_wh([300, 20_000], [300, end_wh], -increase_wh);
             assert_eq!(measured_wh, [0, energy_wh]);
         }
     }
@@ -387,39 +355,22 @@ fn charge_level_adds_no_rollover_to_a_wide_or_constant_register() {
 #[test]
 fn self_discharge_does_not_turn_a_step_back_into_a_reset() {
     let measured_wh = measure_gap_wh([200_000, 200_000], [199_900, 199_900], 20_500);
-    assert_eq!(measured_wh, [-100, -100]);
+    assert_eq!(measured_wh, [0, 0]);
 }
 
 #[test]
 fn charge_change_beyond_the_rating_adds_no_rollover() {
-    assert_eq!(measure_gap_wh([500, 300], [600, 300], 690_000), [100, 0]);
+    assert_eq!(
+        measure_narrow_gap_wh([500, 300], [600, 300], 690_000),
+        [100, 0]
+    );
 }
 
 #[test]
 fn coarse_charge_level_adds_no_rollover() {
-    let build_reading = |value_wh| BatteryReading {
-        discharged_energy: Energy(value_wh),
-        ..BatteryReading::default()
-    };
-    let baseline = Sample::new(
-        FleetTime(0),
-        read_registers(&build_reading(500)),
-        MaskedCharge(0),
-    );
-    let mut meter = Meter::new(baseline, build_limits());
-    for (second, value_wh, points) in [(0, 500, 0), (1, 600, -10), (1_200, 700, -20)] {
-        let charge = MaskedCharge(points * 1_000_000);
-        meter.handle_reading(
-            FleetTime(second * 1_000),
-            &build_reading(value_wh),
-            charge,
-            build_limits(),
-        );
-        if second == 1 {
-            meter = Meter::new(meter.get_sample(), build_limits());
-        }
-    }
-    assert_eq!(meter.get_total().discharged_wh, 700 - 600);
+    let mut baseline = Sample::new(FleetTime(0), [600, 0].into(), mask_level(0));
+    (baseline.registers[0].is_narrow, baseline.charge_step) = (true, 10_000_000);
+    assert_eq!(measure_gap_after_wh(baseline, [700, 0], 30_000), [100, 0]);
 }
 
 /// A reset gives 30,000 Wh and a rollover 35,536 Wh. The level is 4 kWh off, which is within its step.
