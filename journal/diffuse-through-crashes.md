@@ -28,6 +28,7 @@ These runs have fresh seeds, and the code of `232748f7` on an earlier base:
 | Run | Result |
 |---|---|
 | 4,000 sites for 207 s, reversals and three crashes, seed 7741 | Ratios **89.9%** of the time, the first setpoint included. P1 to P4 pass, the p99 response is 0.16 s, and the median site sends 9.9 kB/s |
+| A day of 8 sites with 2% loss and 1,440 crashes, seed 7751, in both modes | P1 to P4 and every invariant hold, so the drift is zero. `diffuse` leases its ratios 94.3% of the time |
 | Campaign seeds 77000000 to 77000299 | `diffuse` fails 7 and `gather` 6; 57 and 56 break the bound on a fault's cost |
 | Those 7 | 5 fail with `gather` too. 77000184 and 77000296 pass before this change, and without the repeated instance, which also redraws the losses. They are not traced |
 
