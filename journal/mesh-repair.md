@@ -20,7 +20,7 @@ Replacing all links of 60 simulated sites in one revision, while they balance, l
 an unreachable site. The two changes were measured only together.
 
 **What failed.** The audit's evidence lists a node's links by index, and the gateway requires ascending ids. With appended links, 3 of the first 60 seeds of
-`--random-faults --relinks` named honest sites as liars and cut them off. The evidence is now sorted, and seeds 0 to 199 pass.
+`--random-faults --relinks` named honest sites as liars and cut them off. The evidence is now sorted, and seeds 0 to 199 pass. Of them, 38 exceed the bound on a fault's cost, and 39 without relinks.
 
 ## Stranded sites
 
@@ -47,7 +47,7 @@ With 20 real sites, nftables dropped 8 links and all 4 of a site without an addr
 | Run | All started sites in service | Worst error |
 |---|---|---|
 | 20 real sites add 200, of which 30 start | 6 s after `fleet add` | 0.46% |
-| 200 real sites add 200, which start over 30 or 60 s, on three cores that lost a third of their time to other machines | 35 s; 63 s | 1.9%, outside the tolerance for 1.2 s; 1.1% for 0.13 s |
+| 200 real sites add 200, which start over 30, 60 and 60 s, on three cores that lost a third of their time to other machines | 35 s; 63 s; 63 s | 1.9%, outside the tolerance for 1.2 s; 1.1% for 0.13 s; 1.8% for 0.22 s |
 | 2,000 simulated sites add 2,000, which start over 40 s | 44 s after the revision | 0.013% |
 
 ## Pending
