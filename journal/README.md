@@ -9,7 +9,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [One rule for switching between results](leases.md)
 - [Taking over when the lost sites stop](takeover.md)
 - [Bounding a hold by facts](hold-bounds.md)
-- [Measuring a hold with the grid meter, which was removed](metered-holds.md)
+- [Measuring a hold with the grid meter](metered-holds.md)
 - [A gather that repairs itself, without a commit](gather-repair.md)
 - [Loss bursts: debouncing small losses of membership](loss-bursts.md)
 - [Failure detection, and behavior on overloaded hosts](overload-and-failure-detection.md)

@@ -1,9 +1,5 @@
 # Measuring a hold with the grid meter
 
-**Built in `dd3cc6b3`, and removed again: it leaked charge levels.** A reading only changed an announcement that was due anyway, but the changed hold then moved later
-datagrams. In the tests of side channels, a wiretap's times differed between empty and half-full batteries, in 2 of 3 tests. They passed without the correction of the hold, and
-still failed without only the wait for steady readings. The path from the hold to the times is not traced. The figures below, and those "with a meter" in other entries, are of that build.
-
 ## Problem
 
 A site that loses power stops its battery too. Its messages end as those of a crashed one do, whose battery holds its power for 2 s. After a

@@ -22,8 +22,8 @@ The excess is a share of the command. Half of the sites were lost in the first r
 | A partition 10 to 50 ms after a reversal | 103% for 1.5 s; none in 0.3.0 | The island floods the setpoint by itself, but was presumed to hold the old one | Fixed: 0 of 36 runs |
 | A gateway dies up to 0.6 s before the sites | Up to 32% for 0.6 s; none in 0.3.0 | Its silence dated their loss | Fixed; for the initiator [later](hold-bounds.md) |
 | Sites receive but cannot send | 18% for 0.4 s in 5 of 8 runs; none in 0.3.0. 17% on real processes | Their silence dates the loss, but they follow later leases | [Fixed](hold-bounds.md) |
-| Batteries stop with their controllers, and the command reverses | 22% for 1 s in 7 of 8 runs, and 21% on real processes | The survivors offset a hold that does not exist | Open; a [grid meter](metered-holds.md) leaked levels |
-| Sites die within 0.2 s after a reversal | 11% for 1.8 s in 8 of 12 runs, and 12% on real processes | They hold the overdrive pulse | Open |
+| Batteries stop with their controllers, and the command reverses | 22% for 1 s in 7 of 8 runs, and 21% on real processes | The survivors offset a hold that does not exist | Open without a [grid meter](metered-holds.md) |
+| Sites die within 0.2 s after a reversal | 11% for 1.8 s in 8 of 12 runs, and 12% on real processes | They hold the overdrive pulse | Open; shorter with a grid meter |
 | A partition ends while the fleet balances | Up to 26% for 1 s, in 2 of 48 runs | Not traced. The merge's first result counted 89 of 100 sites | [Fixed](hold-bounds.md) |
 
 The open rows are expected failures in `lab/simulator/tests/takeover_excess.rs`. Single kills and partitions under a constant command

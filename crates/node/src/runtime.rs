@@ -146,6 +146,10 @@ impl Runtime {
         self.event_loop.node.get_sum_history()
     }
 
+    pub fn get_grid_readings(&self) -> nexbridge_protocol::GridReadings {
+        self.event_loop.node.get_grid_readings()
+    }
+
     pub fn get_handle(&self) -> RuntimeHandle {
         self.handle.clone()
     }

@@ -26,7 +26,7 @@ pub use flood::{SetpointError, SetpointStatus};
 pub use node::FrameFilter;
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};
 pub use ranks::{CommandState, ControlChange, is_rank_ahead};
-pub use rounds::{EpochSums, SumHistory, SumRecord};
+pub use rounds::{EpochSums, GridReadings, SumHistory, SumRecord};
 pub use rounds::{EpochTap, EpochTapEvent};
 pub use wire::MAX_DATAGRAM_LENGTH;
 pub use wire::lanes;

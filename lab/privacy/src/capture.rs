@@ -66,6 +66,7 @@ fn describe_frame(frame: &Frame) -> Value {
         Frame::Mean(frame) => describe_mix_frame("mean", frame),
         Frame::Diffusion(frame) => describe_mix_frame("diffusion", frame),
         Frame::TimeHint(hint) => json!({ "type": "time_hint", "hint": hint }),
+        Frame::SilentLinks(report) => json!({ "type": "silent_links", "report": report }),
         Frame::CommandState(state) => json!({ "type": "command_state", "state": state }),
         Frame::SetpointAcknowledgement(id) => {
             json!({ "type": "setpoint_acknowledgement", "sequence": id.times.rank })

@@ -35,7 +35,7 @@ pub struct Settings {
     /// The share of its rating up to which each inverter is tested before time 0. With 0, the sites run
     /// without a profile.
     pub commissioning_percent: f64,
-    /// Whether the gateways read a grid meter, for audits. A run on several hosts has none.
+    /// Whether the gateways read a grid meter, for audits and takeovers. A run on several hosts has none.
     pub has_grid_meter: bool,
     /// Added to the grid meter's readings. A large one causes audits and leaves the power unchanged.
     pub grid_meter_offset_mw: f64,

@@ -51,6 +51,7 @@ fn classify_frame(frame: &Frame) -> String {
         Frame::SetpointRequest => "setpoint request".into(),
         Frame::SetpointCopyRequest => "setpoint copy request".into(),
         Frame::Unknown(_) => "unknown".into(),
+        Frame::SilentLinks(_) => "silent links".into(),
         Frame::CommandState(_) => "command state".into(),
     }
 }

@@ -24,7 +24,7 @@ use nexbridge_scenario::NodeChange;
 use nexbridge_scenario::traces::OpeningRow;
 use nexbridge_settlement::gateway::PriceList;
 use nexbridge_types::{
-    Instant, Manifest, NodeId, NodeManifest, SecretKey, Service, Setpoint, Signed,
+    Instant, Manifest, NodeId, NodeManifest, Power, SecretKey, Service, Setpoint, Signed,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -237,6 +237,13 @@ impl Host {
                 .set_plaintext_tap(recorder.build_tap());
         }
         self.recorder = Some(recorder);
+    }
+
+    pub fn record_grid_reading(&mut self, now: Instant, power: Power) {
+        if let Some(process) = self.process.as_ref().filter(|_| !self.is_paused) {
+            let readings = process.event_loop.node.get_grid_readings();
+            readings.record_reading(process.clock.read(now), power);
+        }
     }
 
     /// `None` unless the host is a running gateway that accepts the setpoint.

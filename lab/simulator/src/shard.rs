@@ -100,9 +100,9 @@ impl Shard {
         next_event_time.unwrap_or(NEVER)
     }
 
-    /// Collects the power samples up to `now` in `power_samples`.
+    /// Appends the power samples up to `now` to `power_samples`.
     pub fn sample_power(&mut self, now: Instant) {
-        self.power_samples = self.batteries.drain_power_samples(now);
+        (self.power_samples).extend(self.batteries.drain_power_samples(now));
     }
 
     fn list_active_hosts(&mut self, first_host_index: u32, end: Instant) {

@@ -185,7 +185,6 @@ fn fleet_balances_in_time_after_faults() {
 }
 
 #[test]
-#[should_panic(expected = "total_power_w")]
 fn short_stalls_of_sites_keep_the_power_in_tolerance_while_balancing_starts() {
     const SITE_COUNT: u32 = 1_000;
     const COMMAND_W: i64 = 45_000_000;

@@ -74,7 +74,6 @@ fn assert_dispatch_holds(scenario: &Scenario) -> Report {
 }
 
 #[test]
-#[should_panic(expected = "no_swing")]
 fn long_mesh_goes_to_zero_without_a_swing_when_its_gateways_are_lost() {
     let mut scenario = build_scenario(80, 150.0, 5.0);
     stretch_mesh(&mut scenario);

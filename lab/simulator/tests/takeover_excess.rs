@@ -14,6 +14,8 @@ const FAULT_TIME_S: f64 = 10.0;
 const PHASES_S: [f64; 5] = [0.0, 0.1, 0.2, 0.3, 0.4];
 /// The settling time of a setpoint, in which an overdrive pulse may exceed the command.
 const SETTLING_TIME_S: f64 = 0.3;
+/// A loss is summed and leased within this time.
+const SUMMING_TIME_S: f64 = 1.1;
 /// The two sides of a takeover step a few milliseconds apart, so shorter or smaller excesses do not count.
 const MAX_POWER_SHARE: f64 = 1.05;
 const MAX_EXCESS_TIME_S: f64 = 0.15;
@@ -55,10 +57,14 @@ fn list_first_sites(site_count: u32) -> Vec<NodeId> {
 
 /// Judges the samples from the settling time after the first fault or the reversal, whichever is later.
 fn assert_no_excess(scenario: &Scenario) {
+    assert_no_excess_after_delay(scenario, SETTLING_TIME_S);
+}
+
+fn assert_no_excess_after_delay(scenario: &Scenario, delay_s: f64) {
     let simulation = Simulation::new(scenario, SimulationOptions::default()).unwrap();
     let reversal_s =
         (scenario.setpoints.iter().rfind(|row| row.power.0 < 0)).map_or(0.0, |row| row.time_s);
-    let start_s = scenario.faults[0].time_s.max(reversal_s) + SETTLING_TIME_S;
+    let start_s = scenario.faults[0].time_s.max(reversal_s) + delay_s;
     let power = simulation.finish().traces.power;
     let excess_rows = (power.iter()).filter(|row| {
         row.time_s >= start_s && row.total_power_w.abs() > MAX_POWER_SHARE * COMMAND_W
@@ -72,13 +78,18 @@ fn assert_no_excess(scenario: &Scenario) {
 }
 
 /// `delays_s` are the times from the reversal to the fault.
-fn list_reversal_scenarios(action: FaultAction, delays_s: &[f64]) -> Vec<Scenario> {
+fn list_reversal_scenarios(
+    action: FaultAction,
+    delays_s: &[f64],
+    has_grid_meter: bool,
+) -> Vec<Scenario> {
     let mut scenarios = Vec::new();
     for phase_s in PHASES_S {
         for delay_s in delays_s {
             let time_s = FAULT_TIME_S + phase_s;
             let fault = build_fault(time_s + delay_s, action, list_first_sites(SITE_COUNT / 5));
             let mut scenario = build_scenario(vec![fault]);
+            scenario.settings.has_grid_meter = has_grid_meter;
             scenario.setpoints.retain(|row| row.time_s < FAULT_TIME_S);
             scenario.setpoints.push(SetpointRow {
                 time_s,
@@ -104,17 +115,39 @@ fn single_loss_causes_no_excess() {
 #[test]
 #[should_panic(expected = "beyond the command")]
 fn sites_that_die_just_after_a_reversal_cause_no_excess() {
-    list_reversal_scenarios(FaultAction::Kill, &[0.05, 0.1])
+    list_reversal_scenarios(FaultAction::Kill, &[0.05, 0.1], false)
         .iter()
         .for_each(assert_no_excess);
 }
 
 #[test]
+fn grid_meter_ends_the_excess_of_sites_that_die_just_after_a_reversal() {
+    for scenario in list_reversal_scenarios(FaultAction::Kill, &[0.05, 0.1], true) {
+        assert_no_excess_after_delay(&scenario, SUMMING_TIME_S);
+    }
+}
+
+#[test]
 #[should_panic(expected = "beyond the command")]
 fn batteries_that_stop_before_a_reversal_cause_no_excess() {
-    list_reversal_scenarios(FaultAction::KillWithBattery, &[-0.5])
+    list_reversal_scenarios(FaultAction::KillWithBattery, &[-0.5], false)
         .iter()
         .for_each(assert_no_excess);
+}
+
+#[test]
+fn grid_meter_prevents_the_excess_of_batteries_that_stop_before_a_reversal() {
+    list_reversal_scenarios(FaultAction::KillWithBattery, &[-1.2, -0.5, -0.1], true)
+        .iter()
+        .for_each(assert_no_excess);
+}
+
+#[test]
+fn grid_meter_with_an_offset_changes_no_hold() {
+    for mut scenario in list_reversal_scenarios(FaultAction::Kill, &[-0.5], true) {
+        scenario.settings.grid_meter_offset_mw = -1.0;
+        assert_no_excess(&scenario);
+    }
 }
 
 #[test]
@@ -176,5 +209,70 @@ fn survivors_wait_for_a_timer_that_is_later_than_the_others() {
         let rule = (report.iterate_rules()).find(|rule| rule.name == "no_early_takeover");
         let rule = rule.unwrap();
         assert_eq!(rule.verdict, Verdict::Pass, "{}", rule.reason);
+    }
+}
+
+/// The sites of one cut form several components, of which only some hear an announcement that the cut crosses.
+#[test]
+#[should_panic(expected = "times the command")]
+fn balancing_sites_of_one_island_stop_together() {
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: 50,
+        seed: 9101,
+        settings: Settings {
+            duration_s: 15.0,
+            loss_percent: 0.0,
+            ..Settings::default()
+        },
+        pattern: SetpointPattern::Constant,
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    let command_w = scenario.setpoints[0].power.0 as f64;
+    for step in 0..25 {
+        let time_s = 12.0 + 0.02 * f64::from(step);
+        scenario.faults = vec![build_fault(
+            time_s,
+            FaultAction::Partition,
+            list_first_sites(15),
+        )];
+        let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+        let power = simulation.finish().traces.power;
+        let excess_rows = (power.iter()).filter(|row| row.total_power_w.abs() > 1.5 * command_w);
+        let excess_time_s = excess_rows.count() as f64 * SAMPLE_INTERVAL_S;
+        assert!(
+            excess_time_s < 0.4,
+            "power is over 1.5 times the command for {excess_time_s:.2} s after a cut at {time_s:.2} s"
+        );
+    }
+}
+
+/// Each loss has only neighbors of one gateway, so in two cases of three the initiator has no evidence of its own.
+#[test]
+fn neighbors_of_any_gateway_date_a_loss_before_a_reversal() {
+    for mut scenario in list_reversal_scenarios(FaultAction::Kill, &[-0.2], false) {
+        let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+        let mut entry_links = simulation.get_manifest().links.clone();
+        entry_links.retain(|(site, peer)| !site.is_gateway() && peer.is_gateway());
+        drop(simulation);
+        for gateway in (0..3).map(NodeId::from_gateway_index) {
+            let has_other_gateway = |id: &NodeId| {
+                (entry_links.iter()).any(|(site, peer)| site == id && *peer != gateway)
+            };
+            let sites =
+                (entry_links.iter().map(|(site, _)| *site)).filter(|id| !has_other_gateway(id));
+            scenario.faults[0].nodes = sites.take(4).collect();
+            let start_s = scenario.faults[0].time_s + SUMMING_TIME_S;
+            let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+            let power = simulation.finish().traces.power;
+            let short_rows = (power.iter())
+                .filter(|row| row.time_s >= start_s && row.total_power_w > -0.97 * COMMAND_W);
+            let short_time_s = short_rows.count() as f64 * SAMPLE_INTERVAL_S;
+            assert!(
+                short_time_s < 0.6,
+                "power is short for {short_time_s:.2} s after {:?}",
+                scenario.faults
+            );
+        }
     }
 }

@@ -1,19 +1,22 @@
-//! Polls the meter at the grid connection for the audit.
+//! Polls the meter at the grid connection for the audit and for takeovers.
 
 use nexbridge_audit::AuditHandle;
 use nexbridge_battery::{DeviceAddress, MeterReader};
 use nexbridge_node::read_clock;
-use std::time::Duration;
+use nexbridge_protocol::GridReadings;
 use std::{io, thread};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-
 /// The thread runs until the process exits.
-pub(super) fn start_grid_meter(address: DeviceAddress, audit: AuditHandle) -> io::Result<()> {
+pub(super) fn start_grid_meter(
+    address: DeviceAddress,
+    audit: AuditHandle,
+    readings: GridReadings,
+) -> io::Result<()> {
     let mut reader = MeterReader::open(address, read_clock)?;
     let mut is_failing = false;
     let poll_meter = move || {
         loop {
+            let requested_at = read_clock();
             let power = reader.read_power();
             match &power {
                 Err(error) if !is_failing => log::warn!("cannot read the grid {error}"),
@@ -21,8 +24,11 @@ pub(super) fn start_grid_meter(address: DeviceAddress, audit: AuditHandle) -> io
                 _ => {}
             }
             is_failing = power.is_err();
+            if let Ok(power) = power {
+                readings.record_reading(requested_at, power);
+            }
             audit.set_grid_power(power.ok());
-            thread::sleep(POLL_INTERVAL);
+            thread::sleep(GridReadings::POLL_INTERVAL);
         }
     };
     thread::Builder::new()

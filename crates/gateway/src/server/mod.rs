@@ -93,7 +93,11 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     .with_context(|| format!("cannot start the node on {}", options.listen))?;
 
     if let Some(address) = options.grid_meter {
-        grid_meter::start_grid_meter(address, view.get_audit_handle())?;
+        grid_meter::start_grid_meter(
+            address,
+            view.get_audit_handle(),
+            runtime.get_grid_readings(),
+        )?;
     }
     let audited_manifests = manifests.clone();
     let mut audit = AuditService::for_gateway(

@@ -1,9 +1,9 @@
 //! What audits need of a node, and the hook through which a simulator rewrites its frames.
 
 use super::Node;
-use crate::SumHistory;
 #[cfg(feature = "frame-filter")]
 use crate::wire::frame::{EpochFrame, Frame};
+use crate::{GridReadings, SumHistory};
 
 /// Takes each outgoing epoch frame, and may return a further one, which is sent if the datagram has room.
 #[cfg(feature = "frame-filter")]
@@ -12,6 +12,11 @@ pub type FrameFilter = Box<dyn FnMut(&mut EpochFrame) -> Option<EpochFrame> + Se
 impl Node {
     pub fn get_sum_history(&self) -> SumHistory {
         self.rounds.epochs.history.clone()
+    }
+
+    /// A gateway with a grid meter records its readings there.
+    pub fn get_grid_readings(&self) -> GridReadings {
+        self.rounds.get_grid_readings()
     }
 
     #[cfg(feature = "frame-filter")]

@@ -12,6 +12,7 @@ mod receive;
 mod sealed;
 mod services;
 mod setpoints;
+mod silences;
 mod transmit;
 
 #[cfg(feature = "frame-filter")]
@@ -228,7 +229,7 @@ impl Node {
                 if self.up_links[link_index]
                     && self.neighbors[link_index].link.liveness.has_become_silent()
                 {
-                    self.run_rounds(now, |rounds, context| rounds.handle_silent_link(context));
+                    self.handle_silent_link(now, link_index);
                 }
                 self.update_link_state(now, link_index);
                 // While the link is down, a gather may have come to need it, or the failure may have lasted.
@@ -304,10 +305,11 @@ impl Node {
                 self.report_link_failure(now, link_index);
             }
         }
-        let neighbor = &mut self.neighbors[link_index];
         if std::mem::replace(&mut self.up_links[link_index], is_up) == is_up {
             return;
         }
+        self.record_silence(now, link_index);
+        let neighbor = &mut self.neighbors[link_index];
         if is_up {
             let is_new_session = std::mem::take(&mut neighbor.is_new_session);
             self.events.push_back((

@@ -102,6 +102,15 @@ impl Node {
                 let built_at = now - link.estimate_transit(now, sent_at);
                 (self.rounds.clock).handle_hint(link.peer.id, hint, built_at);
             }
+            if let Frame::SilentLinks(report) = &frame
+                && header.sender.is_gateway()
+            {
+                let built_at =
+                    now - (self.neighbors[link_index].link).estimate_transit(now, sent_at);
+                self.run_rounds(now, |rounds, context| {
+                    rounds.handle_silence_report(context, header.sender, built_at, report)
+                });
+            }
             has_setpoint_frame |= matches!(frame, Frame::Setpoint { .. });
             self.handle_frame(now, link_index, frame, is_request)?;
         }
@@ -175,7 +184,7 @@ impl Node {
                 let voters = self.manifest.parameters.gateways;
                 (flood.ranks).merge_state(peer, state, voters, flood.get_time());
             }
-            Frame::TimeHint(_) | Frame::CommandState(_) => {}
+            Frame::TimeHint(_) | Frame::CommandState(_) | Frame::SilentLinks(_) => {}
             Frame::Unknown(frame) => {
                 // The link is up, so the peer would wait for this node until the epoch ends.
                 if let Some(id) = frame.get_epoch_id() {

@@ -84,7 +84,8 @@ impl Node {
         while let Some(frame) = self.rounds.ratio.poll_frame(link_index, output.len()) {
             frame.encode(&mut output);
         }
-        let link = &mut neighbor.link;
+        self.write_silent_links(now, link_index, &mut output);
+        let link = &mut self.neighbors[link_index].link;
         let length = MAX_PLAINTEXT_LENGTH - output.len();
         let written =
             link.seal_datagram(now, &self.identity, &mut plaintext[..length], datagram)?;

@@ -57,7 +57,8 @@ pub struct Election {
     /// A follower tests its links once its epoch is overdue, so that after a partition they time out during the
     /// election, not after it.
     probe_at: Option<Instant>,
-    earliest_start_at: Instant,
+    /// The period in which an epoch may start ahead of the regular one.
+    urgent_starts: Range<Instant>,
     /// When this node starts its next epoch, unless another initiator's arrives first.
     start_at: Instant,
     /// The next renewal of the sites' revert timers, in this node's term. A regular announcement follows it at once,
@@ -74,7 +75,7 @@ impl Election {
             stale_at: now,
             overdue_at: now,
             probe_at: None,
-            earliest_start_at: now,
+            urgent_starts: now..now,
             start_at: now + period * 2,
             renewal_at: None,
         }
@@ -175,13 +176,18 @@ impl Election {
         self.current = Some(priority);
         self.own_epoch = Some(id);
         self.probe_at = None;
-        self.earliest_start_at = now + period / MAX_EPOCHS_PER_PERIOD;
         self.start_at = self.renewal_at.unwrap_or(now + period);
+        // Announcements that are closer overtake each other. A site would then report its share of an older lease.
+        let gap = period / MAX_EPOCHS_PER_PERIOD;
+        self.urgent_starts = now + gap..self.start_at - gap;
     }
 
     /// Starts the next epoch at `time` if that is earlier than planned, or as soon after as allowed.
     pub fn hasten_start(&mut self, time: Instant) {
-        self.start_at = self.start_at.min(self.earliest_start_at.max(time));
+        let time = time.max(self.urgent_starts.start);
+        if time < self.urgent_starts.end {
+            self.start_at = self.start_at.min(time);
+        }
     }
 
     /// Stops initiating and listens first, so that a node that returns does not displace a working initiator.

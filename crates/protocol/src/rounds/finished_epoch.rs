@@ -68,8 +68,13 @@ impl FinishedEpoch {
     /// Whether it counts every site of `lease`.
     pub fn keeps_sites(&self, lease: &HeldLease) -> bool {
         let result = &self.gathered.result;
+        // Sites that await a proof, or have left the basis for the next term's `lease`, are running too.
+        let keeps_basis = result.keeps_basis
+            || self.count_lost_sites() == 0 && self.compute_lost_share() == 0.0
+            || (self.basis.as_ref())
+                .is_some_and(|basis| basis.result_id.rank != lease.result_id.rank);
         // `lease` may have sites that the basis lacked.
-        result.keeps_basis && self.get_site_count() >= lease.get_site_count()
+        keeps_basis && self.get_site_count() >= lease.get_site_count()
             || result.membership_digest == lease.membership_digest
     }
 

@@ -1,7 +1,7 @@
 //! What an initiator has announced and commanded, from which it infers when lost sites stop.
 
+use super::silences::Silence;
 use crate::command::HeldLease;
-use crate::context::LinkActivity;
 use nexbridge_types::{Instant, Power};
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -19,15 +19,12 @@ pub struct FaultWindow {
 }
 
 impl FaultWindow {
-    /// Narrows the window by the neighbors that have fallen silent within it. A gateway's neighbors are a sample of
-    /// the fleet, which it probes, so a large loss has some.
-    pub fn narrow(self, links: &[LinkActivity]) -> Self {
-        // A gateway may have failed on its own, before the sites.
-        let site_links = links.iter().filter(|link| !link.peer.is_gateway());
-        let silent_links = site_links.filter_map(|link| {
-            let silent_from = link.unanswered_since? + link.round_trip / 2;
-            (link.heard_until >= self.heard_until).then_some((link, silent_from))
-        });
+    /// Narrows the window by the gateways' neighbors that have fallen silent within it. They are a sample of the fleet,
+    /// which the gateways probe, so a large loss has some.
+    pub fn narrow(self, silences: &[Silence]) -> Self {
+        let silent_links = (silences.iter())
+            .filter(|link| link.heard_until >= self.heard_until)
+            .map(|link| (link, link.unanswered_since + link.round_trip / 2));
         let Some(last_heard) = silent_links.clone().map(|(link, _)| link.heard_until).max() else {
             return self;
         };
@@ -37,7 +34,7 @@ impl FaultWindow {
         let heard_until =
             earlier_links.fold(last_heard, |time, (link, _)| time.min(link.heard_until));
         let silent_from = silent_links
-            .filter(|(link, _)| link.unanswered_since > Some(last_heard))
+            .filter(|(link, _)| link.unanswered_since > last_heard)
             .map(|(_, silent_from)| silent_from)
             .fold(self.silent_from, Instant::min);
         Self {

@@ -3,21 +3,24 @@
 use super::election::Priority;
 use super::finished_epoch::FinishedEpoch;
 use super::issuer::{LeaseRequest, TotalKind};
-use super::stalls::{find_common_stall, has_stalling_peer};
+use super::stalls::find_common_stall;
 use super::{Context, Rounds};
 use crate::command::{Command, HeldLease};
 use crate::context::LinkActivity;
 use crate::fleet_clock::{Attendance, StatedTime};
 use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
 use crate::wire::lanes::{Gathered, Layout};
+use crate::wire::silent_link::SilenceReport;
 use nexbridge_dispatch::{LaneUnit, LeaseTiming, Topic};
 use nexbridge_types::battery::REVERT_TIMEOUT;
 use nexbridge_types::limit::LimitKind;
-use nexbridge_types::{FleetParameters, GatewaySet, Instant, RoundReport};
+use nexbridge_types::{FleetParameters, GatewaySet, Instant, NodeId, RoundReport};
 use std::time::Duration;
 
 /// Exceeds the time in which a test of the links ends.
-const MIN_SUSPICION_GAP: Duration = Duration::from_millis(500);
+const LINK_TEST_TIME: Duration = Duration::from_millis(500);
+/// The regular epochs have met an older fault.
+const MAX_SUSPICION_AGE: Duration = Duration::from_secs(1);
 
 impl Rounds {
     pub fn handle_timeout(&mut self, context: &mut Context) {
@@ -193,20 +196,37 @@ impl Rounds {
         (self.probes).start(context.now, renewal_at, period, transit_time);
     }
 
-    /// Starts the next epoch at once, and has all nodes test their links. A fault that strikes one neighbor of a gateway
-    /// has probably struck many other sites.
-    pub fn handle_silent_link(&mut self, context: &Context) {
+    /// Takes the `report` that another `gateway` has sent at `sent_at`.
+    pub fn handle_silence_report(
+        &mut self,
+        context: &Context,
+        gateway: NodeId,
+        sent_at: Instant,
+        report: &SilenceReport,
+    ) {
+        self.silences.record_report(gateway, sent_at, report);
+        if let Some(age) = report.suspect_heard_age.map(Duration::from)
+            && age < MAX_SUSPICION_AGE
+        {
+            self.suspect_loss(context, sent_at - age);
+        }
+    }
+
+    /// Starts the next epoch at once, and has all nodes test their links. A fault that has silenced a gateway's neighbor
+    /// after `heard_until` has probably struck many other sites. Returns whether the suspicion is a new one.
+    pub fn suspect_loss(&mut self, context: &Context, heard_until: Instant) -> bool {
         let now = context.now;
         // The other neighbors that the same fault has struck fall silent a little later.
-        if self.id.is_gateway()
-            && now - self.suspected_at > MIN_SUSPICION_GAP
-            && !has_stalling_peer(&(context.list_link_activities)())
-        {
+        let is_new = self.id.is_gateway()
+            && heard_until >= self.suspected_at
+            && !(self.silences).has_recent_stall(now, &(context.list_link_activities)());
+        if is_new {
             self.silence_found_at = Some(now);
             if self.probes.is_active() && self.election.get_own_rank().is_some() {
                 self.election.hasten_start(now);
             }
         }
+        is_new
     }
 
     /// Starts the next epoch at once if it may count lost sites again before their takeover.
@@ -228,7 +248,7 @@ impl Rounds {
 
     fn hasten_urgent_result(&mut self, now: Instant, parameters: &FleetParameters) {
         if let Some(time) = self.issuer.find_urgent_time(now, parameters) {
-            self.election.hasten_start(time);
+            self.election.hasten_start(time.max(now));
         }
     }
 
@@ -280,8 +300,7 @@ impl Rounds {
                 finished.withdrawn_count
             );
             let reply_timeout = (context.get_reply_timeout)();
-            // Under bursts of loss, the silence of a link shows nothing about its peer.
-            let mut links = (context.list_link_activities)();
+            let links = (context.list_link_activities)();
             (self.timeout_extension).handle_total(finished.withdrawn_count, &links);
             // Its links have timed out on stalls, for which the next epochs wait.
             if finished.withdrawn_count > 0
@@ -290,7 +309,17 @@ impl Rounds {
             {
                 continue;
             }
-            links.retain(|_| !(context.get_link_sets)().has_loss_bursts);
+            // So have the links that were tested without a least timeout, if the silent neighbor had only stalled.
+            if epoch.started_at < self.suspected_at + LINK_TEST_TIME
+                && finished.count_lost_sites() > 0
+                && self.silences.has_recent_stall(now, &links)
+            {
+                self.election.hasten_start(now);
+                continue;
+            }
+            // Under bursts of loss, the silence of a link shows nothing about its peer.
+            let mut silences = self.silences.list_all();
+            silences.retain(|_| !(context.get_link_sets)().has_loss_bursts);
             let target = commanded_power.filter(|_| finished.has_quorum);
             let (statement, result) = (&epoch.announcement.statement, &finished.gathered.result);
             let report = RoundReport {
@@ -307,7 +336,7 @@ impl Rounds {
             let kind = (self.issuer).handle_total(
                 now,
                 finished,
-                (&links, reply_timeout),
+                (&silences, reply_timeout),
                 parameters,
                 self.peak_rating,
             );

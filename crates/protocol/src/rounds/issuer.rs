@@ -9,8 +9,9 @@ use super::history::History;
 use super::latency::LatencyEstimator;
 use super::loss::Evidence;
 use super::losses::Losses;
+use super::metering::HoldMeter;
+use super::silences::Silence;
 use crate::command::HeldLease;
-use crate::context::LinkActivity;
 use crate::wire::lease::AnnouncedLease;
 use nexbridge_dispatch::{INSTANT_MARGIN, LeaseTimes, LeaseTiming};
 use nexbridge_types::battery::REVERT_TIMEOUT;
@@ -56,6 +57,7 @@ pub enum TotalKind {
 #[derive(Default)]
 pub struct Issuer {
     pub latency: LatencyEstimator,
+    pub meter: HoldMeter,
     history: History,
     losses: Losses,
     /// The result of the newest lease.
@@ -76,6 +78,7 @@ impl Issuer {
     pub fn start_term(&mut self, inherited: Option<HeldLease>) {
         *self = Self {
             history: std::mem::take(&mut self.history).discard_leases(),
+            meter: std::mem::take(&mut self.meter),
             ..Self::default()
         };
         if let Some(lease) = inherited {
@@ -121,7 +124,7 @@ impl Issuer {
         &mut self,
         now: Instant,
         epoch: FinishedEpoch,
-        (links, reply_timeout): (&[LinkActivity], Duration),
+        (silences, reply_timeout): (&[Silence], Duration),
         parameters: &FleetParameters,
         peak_rating: Power,
     ) -> TotalKind {
@@ -156,9 +159,15 @@ impl Issuer {
             history: &self.history,
             previous,
             confirmed_at,
-            links,
+            silences,
         };
         self.losses.handle_total(&epoch, &evidence);
+        if let Some(basis) =
+            (epoch.basis.as_ref()).filter(|basis| basis.has_quorum && epoch.has_quorum)
+        {
+            let (losses, history) = (&self.losses.losses, &self.history);
+            (self.meter).update_offset(epoch.started_at, losses, history, &basis.totals);
+        }
         self.pending = Some(epoch);
         let needed_at = self.losses.find_unleased_end();
         if self.losses.awaits_return() && needed_at.is_some_and(|time| now < time) {
@@ -186,7 +195,13 @@ impl Issuer {
         let needed_at = (self.losses).find_urgent_time(now, command, self.announced_command)?;
         let timing = self.get_usual_timing(parameters);
         // The announcement may have to keep the least gap to the previous one.
-        Some(needed_at - timing.get_lead() - timing.period / MAX_EPOCHS_PER_PERIOD)
+        let lead = timing.get_lead() + timing.period / MAX_EPOCHS_PER_PERIOD;
+        let metered_at = (self
+            .meter
+            .find_wait_end(now, &self.losses.losses, &self.history))
+        .zip(self.losses.find_unleased_end())
+        .map(|(time, end)| time.min(end - lead));
+        Some((needed_at - lead).max(metered_at.unwrap_or_default()))
     }
 
     /// Returns the end of the previous term's lease, if a term without a result may renew that. It cannot cause a
@@ -227,6 +242,12 @@ impl Issuer {
         let pending = self
             .pending
             .take_if(|_| is_urgent || !self.losses.awaits_return());
+        if let Some(lease) = self.history.get_newest_lease()
+            && lease.has_quorum
+            && (pending.is_some() || self.losses.find_unleased_end().is_none())
+        {
+            (self.meter).measure_hold(now, &mut self.losses.losses, &self.history, &lease.totals);
+        }
         let is_new = pending.is_some();
         self.announced_command = command;
         if is_new {

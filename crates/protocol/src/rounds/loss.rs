@@ -5,8 +5,8 @@
 
 use super::finished_epoch::{FinishedEpoch, get_capacity, is_major_loss};
 use super::history::{FaultWindow, History, widen_range};
+use super::silences::Silence;
 use crate::command::HeldLease;
-use crate::context::LinkActivity;
 use crate::wire::lanes::MissingPower;
 use nexbridge_dispatch::{Hold, INSTANT_MARGIN, LeaseTiming, MAX_TRANSIENT};
 use nexbridge_types::{Energy, Instant, Power};
@@ -19,8 +19,7 @@ const SUCCESSION_LATENCY_COUNT: u32 = 3;
 pub struct PreviousResult {
     capacity: Energy,
     membership_digest: i32,
-    /// The sites were running until then.
-    pub heard_until: Instant,
+    pub window: FaultWindow,
 }
 
 pub struct Loss {
@@ -32,10 +31,14 @@ pub struct Loss {
     /// The last one that all of them have certainly followed.
     followed_command: Power,
     capacity_share: f64,
+    /// When the grid meter has given the power.
+    pub metered_at: Option<Instant>,
+    /// Whether that differs from the power that the commands give.
+    is_corrected: bool,
     /// The announcement of the first result that omits the sites.
     pub leased_at: Option<Instant>,
     /// Whether the sites have a gateway or have only withdrawn. Only the old result allows for both answers.
-    may_hear_commands: bool,
+    pub may_hear_commands: bool,
     /// The result before the loss. `None` if the loss is that of the command.
     pub previous: Option<PreviousResult>,
     /// Whether a change of the command needs a switch at once. It is public, so it may affect an announcement's time.
@@ -60,7 +63,8 @@ impl Loss {
         let followed_until = if has_only_withdrawn {
             window.silent_from
         } else {
-            window.heard_until - epoch.get_flood_time()
+            // A setpoint reaches a site no later than an epoch that starts after it.
+            (window.heard_until - epoch.get_flood_time()).max(evidence.confirmed_at)
         };
         let (commanded_at, command) = history.find_command(window.silent_from);
         let last_write = (history.find_last_write(window))
@@ -110,12 +114,14 @@ impl Loss {
             followed_command: history.find_command(followed_until).1,
             held_commands: history.find_command_range(followed_until..=window.silent_from),
             capacity_share: epoch.compute_lost_share(),
+            metered_at: None,
+            is_corrected: false,
             leased_at: None,
             may_hear_commands: lost_gateway_count > 0 || has_only_withdrawn,
             previous: Some(PreviousResult {
                 capacity: get_capacity(totals),
                 membership_digest,
-                heard_until: window.heard_until,
+                window,
             }),
             is_major: true,
             is_significant: true,
@@ -138,6 +144,24 @@ impl Loss {
                 .clamp(followed_power - max_change, followed_power + max_change)
         });
         (self.missing_power, self.hold) = (missing_power, self.hold.with_powers(powers));
+        (self.metered_at, self.is_corrected) = (None, false);
+    }
+
+    /// Returns the powers at the lowest and the highest command that the sites may hold.
+    pub fn list_step_powers(&self) -> [Power; 2] {
+        (self.held_commands).map(|command| self.missing_power.interpolate(command))
+    }
+
+    /// Whether the command has changed at about the time of the fault.
+    pub fn may_hold_partial_step(&self) -> bool {
+        self.held_commands[0] != self.held_commands[1]
+    }
+
+    /// Takes the `power` that the grid meter shows, which needs a switch of its own.
+    pub fn set_metered_power(&mut self, now: Instant, power: Power) {
+        self.hold = self.hold.with_powers([power; 2]);
+        (self.metered_at, self.is_corrected, self.switch_at) = (Some(now), true, None);
+        self.is_significant = true;
     }
 
     /// Adds the uncertainty of `other`, whose sites have replaced some of this loss's.
@@ -177,6 +201,8 @@ impl Loss {
             held_commands: [hold.command; 2],
             followed_command: hold.command,
             capacity_share: 0.0,
+            metered_at: None,
+            is_corrected: false,
             leased_at: Some(announced_at),
             may_hear_commands: true,
             previous: None,
@@ -249,7 +275,7 @@ impl Loss {
 
     /// Returns from when the previous result gives the wrong sum.
     fn find_due_time(&self, now: Instant, command: Power) -> Instant {
-        if self.is_outdated(command) {
+        if self.is_corrected || self.is_outdated(command) {
             return now;
         }
         if !self.may_hear_commands {
@@ -261,7 +287,7 @@ impl Loss {
         // Either error then leaves the range of the commands, which must not outlast the transient of a fault.
         match self.previous {
             Some(previous) if power.0.abs() > command.0.abs() => {
-                (end.min(previous.heard_until + MAX_TRANSIENT)).max(self.hold.earliest_end)
+                (end.min(previous.window.heard_until + MAX_TRANSIENT)).max(self.hold.earliest_end)
             }
             _ => end,
         }
@@ -281,7 +307,7 @@ pub struct Evidence<'a> {
     /// The start of the newest epoch in which the sites of `previous` were running.
     pub confirmed_at: Instant,
     /// Empty while links lose datagrams in bursts, when silence shows nothing.
-    pub links: &'a [LinkActivity],
+    pub silences: &'a [Silence],
 }
 
 fn estimate_fault_window(epoch: &FinishedEpoch, evidence: &Evidence) -> FaultWindow {
@@ -290,5 +316,5 @@ fn estimate_fault_window(epoch: &FinishedEpoch, evidence: &Evidence) -> FaultWin
         heard_until,
         silent_from: (epoch.started_at + epoch.get_flood_time()).max(heard_until),
     };
-    window.narrow(evidence.links)
+    window.narrow(evidence.silences)
 }

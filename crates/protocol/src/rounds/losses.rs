@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 #[derive(Default)]
 pub struct Losses {
     /// Oldest first. One outlives its hold, because epochs that have started before it was leased measure it again.
-    losses: VecDeque<Loss>,
+    pub losses: VecDeque<Loss>,
 }
 
 impl Losses {
@@ -72,7 +72,9 @@ impl Losses {
             return push_bounded(&mut self.losses, new_loss);
         }
         // As many sites have returned as have been lost.
-        if epoch.get_site_count() == previous.get_site_count() {
+        if epoch.get_site_count() == previous.get_site_count()
+            && epoch.gathered.kept_capacity != previous.gathered.kept_capacity
+        {
             newest.include_loss(&new_loss);
         }
         newest.set_missing_power(remainder);
@@ -81,7 +83,7 @@ impl Losses {
     /// Returns when the sites of the oldest loss that no lease omits were last known to be running.
     pub fn find_unleased_start(&self) -> Option<Instant> {
         let loss = self.losses.iter().find(|loss| loss.leased_at.is_none())?;
-        Some(loss.previous?.heard_until)
+        Some(loss.previous?.window.heard_until)
     }
 
     /// Returns when the first sites that no lease omits may stop.
@@ -167,7 +169,10 @@ impl Losses {
     fn subtract_returned_power(&mut self, epoch: &FinishedEpoch, basis: &HeldLease) {
         for (index, stated) in basis.holds.iter().enumerate() {
             let is_stated = |loss: &&mut Loss| {
-                loss.is_leased_before(epoch) && loss.hold.id == stated.id && !loss.has_returned
+                loss.is_leased_before(epoch)
+                    && loss.hold.id == stated.id
+                    && !loss.has_returned
+                    && loss.metered_at <= Some(basis.announced_at)
             };
             if let Some(loss) = self.losses.iter_mut().rfind(is_stated) {
                 let returned = epoch.measure_returned_power(basis, index);

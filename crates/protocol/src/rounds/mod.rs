@@ -6,6 +6,7 @@
 mod early_offers;
 mod election;
 mod finished_epoch;
+mod grid_readings;
 mod history;
 mod initiator;
 mod issuer;
@@ -14,17 +15,20 @@ mod lateness;
 mod leases;
 mod loss;
 mod losses;
+mod metering;
 mod open_epoch;
 mod open_epochs;
 mod probes;
 mod repetitions;
 mod shares;
+mod silences;
 mod stalls;
 mod sum_history;
 mod terms;
 #[cfg(test)]
 mod tests;
 
+pub use grid_readings::GridReadings;
 pub use open_epochs::OpenEpochs;
 pub use sum_history::{EpochSums, SumHistory, SumRecord};
 
@@ -48,6 +52,7 @@ use open_epoch::OpenEpoch;
 use probes::Probes;
 use rand::Rng;
 use repetitions::Repetitions;
+use silences::Silences;
 use stalls::{OwnStalls, TimeoutExtension};
 use std::collections::VecDeque;
 use terms::{Participation, TermHistory};
@@ -87,6 +92,7 @@ pub struct Rounds {
     pub peak_rating: Power,
     pub stalls: OwnStalls,
     pub zones: crate::zones::ZoneAnnouncer,
+    pub silences: Silences,
     id: NodeId,
     /// Signs a gateway's announcements and conversions. `None` at a site.
     pub secret: Option<SecretKey>,
@@ -107,7 +113,7 @@ pub struct Rounds {
     membership_tag: Option<i32>,
     /// The distinct digests of results that are known to count this node, newest first.
     counted_digests: VecDeque<i32>,
-    /// When a neighbor of this gateway last fell silent, until an announcement has said so.
+    /// When a neighbor of a gateway last fell silent, until an announcement has said so.
     silence_found_at: Option<Instant>,
     /// The start of the newest epoch whose announcement has said so, and whether the links are yet to be tested.
     suspected_at: Instant,
@@ -126,13 +132,14 @@ impl Rounds {
             epochs: OpenEpochs::default(),
             id,
             election: Election::new(now, id, parameters.get_epoch_period()),
-            probes: Probes::default(),
+            probes: Probes::new(id),
             clock: FleetClock::new(id),
             ratio: RatioConsensus::default(),
             power_cap: None,
             peak_rating: Power::ZERO,
             stalls: OwnStalls::default(),
             zones: Default::default(),
+            silences: Silences::default(),
             secret: id.is_gateway().then(|| secret.clone()),
             gateway_terms: TermHistory::new(now),
             site_terms: TermHistory::new(now),
@@ -159,6 +166,10 @@ impl Rounds {
             .chain(self.probes.poll_timeout())
             .chain(self.epochs.poll_timeout())
             .fold(self.election.poll_timeout(), Instant::min)
+    }
+
+    pub fn get_grid_readings(&self) -> GridReadings {
+        self.issuer.meter.readings.clone()
     }
 
     /// Returns whether the node is to test each of its links with a request.

@@ -10,6 +10,7 @@ use super::record::{
     MAX_RECORD_OVERHEAD, decode_record, decode_value, encode_record, encode_value,
 };
 use super::setpoint::{CompactSetpoint, SetpointId};
+use super::silent_link::SilenceReport;
 use super::stream::{Segment, StreamAcknowledgement};
 use crate::{CommandState, TimeHint};
 use bytes::{Buf, BufMut};
@@ -28,6 +29,7 @@ const SETPOINT_REQUEST_TAG: u8 = 0x09;
 const SETPOINT_COPY_REQUEST_TAG: u8 = 0x0a;
 const TIME_HINT_TAG: u8 = 0x10;
 const COMMAND_STATE_TAG: u8 = 0x11;
+const SILENT_LINKS_TAG: u8 = 0x12;
 const MEAN_TAG: u8 = 0x20;
 const DIFFUSION_TAG: u8 = 0x21;
 
@@ -69,6 +71,8 @@ pub enum Frame<'a> {
     TimeHint(TimeHint),
     /// Between gateways.
     CommandState(CommandState),
+    /// Between gateways.
+    SilentLinks(SilenceReport),
     Mean(MeanFrame),
     Diffusion(DiffusionFrame),
     /// A frame of a later release, or of an epoch whose layout this release cannot read.
@@ -137,6 +141,9 @@ impl<'a> Frame<'a> {
             Self::CommandState(state) => {
                 encode_record(COMMAND_STATE_TAG, output, |body| encode_value(state, body))
             }
+            Self::SilentLinks(report) => {
+                encode_record(SILENT_LINKS_TAG, output, |body| encode_value(report, body))
+            }
             Self::Mean(frame) => encode_record(MEAN_TAG, output, |body| frame.encode(body)),
             Self::Diffusion(frame) => {
                 encode_record(DIFFUSION_TAG, output, |body| frame.encode(body))
@@ -170,6 +177,7 @@ impl<'a> Frame<'a> {
             STREAM_ACKNOWLEDGEMENT_TAG => Self::StreamAcknowledgement(decode_value(body)?),
             TIME_HINT_TAG => Self::TimeHint(decode_value(body)?),
             COMMAND_STATE_TAG => Self::CommandState(decode_value(body)?),
+            SILENT_LINKS_TAG => Self::SilentLinks(decode_value(body)?),
             MEAN_TAG => Self::Mean(MeanFrame::decode(body)?),
             DIFFUSION_TAG => Self::Diffusion(DiffusionFrame::decode(body)?),
             _ => unknown,

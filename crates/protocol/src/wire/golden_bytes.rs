@@ -53,6 +53,7 @@ fn frames_are_unchanged() {
         Frame::StreamAcknowledgement(golden.build_sample()),
         Frame::TimeHint(golden.build_sample()),
         Frame::CommandState(golden.build_sample()),
+        Frame::SilentLinks(golden.build_sample()),
         Frame::Mean(build_mix_frame()),
         Frame::Diffusion(build_mix_frame()),
     ];

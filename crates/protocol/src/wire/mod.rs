@@ -9,6 +9,7 @@ pub mod mix;
 pub mod parameters;
 mod record;
 pub mod setpoint;
+pub mod silent_link;
 pub mod stream;
 #[cfg(test)]
 mod tests;

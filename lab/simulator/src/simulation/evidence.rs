@@ -47,6 +47,14 @@ impl Simulation<'_> {
     }
 
     /// Must follow `Shard::sample_power` on every shard.
+    pub(super) fn read_grid_power(&self) -> Option<Power> {
+        let last_samples = (self.shards.iter()).filter_map(|shard| shard.power_samples.last());
+        let offset = Power((self.scenario.settings.grid_meter_offset_mw * 1e6) as i64);
+        let power = offset + last_samples.map(|sample| sample.total_power).sum::<Power>();
+        self.scenario.settings.has_grid_meter.then_some(power)
+    }
+
+    /// Must follow `Shard::sample_power` on every shard.
     pub(super) fn record_samples(&mut self) {
         let (now, time_base) = (self.now, self.world.time_base);
         let time_s = time_base.to_seconds(now);
@@ -55,17 +63,11 @@ impl Simulation<'_> {
         }
         self.merge_audits();
         self.audit.judge_epochs(now);
-        let last_samples = self
-            .shards
-            .iter()
-            .filter_map(|shard| shard.power_samples.last());
-        let offset = Power((self.scenario.settings.grid_meter_offset_mw * 1e6) as i64);
-        let power = offset + last_samples.map(|sample| sample.total_power).sum::<Power>();
-        self.world.grid_power = self.scenario.settings.has_grid_meter.then_some(power);
+        self.world.grid_power = self.read_grid_power();
         let first_row = self.traces.power.len();
-        for shard in &self.shards {
+        for shard in &mut self.shards {
             for (row_index, sample) in (first_row..)
-                .zip(&shard.power_samples)
+                .zip(std::mem::take(&mut shard.power_samples))
                 .filter(|_| self.options.is_tracing)
             {
                 if row_index == self.traces.power.len() {

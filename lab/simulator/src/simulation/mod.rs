@@ -26,6 +26,7 @@ use nexbridge_battery::TrueCharge;
 use nexbridge_battery_simulator::{BatteryBank, BatteryModel, BatteryParameters, commission_site};
 use nexbridge_client::{RENEWAL_INTERVAL, Receipt};
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
+use nexbridge_protocol::GridReadings;
 use nexbridge_runner::needs_renewal;
 use nexbridge_scenario::{NetworkModel, Scenario, Settings, Traces};
 use nexbridge_settlement::gateway::MAX_PRICE_CHANGE_COUNT;
@@ -303,8 +304,9 @@ impl<'a> Simulation<'a> {
         while self.now < end {
             let sample_time = self.world.time_base.to_instant(self.next_sample_s as f64);
             let action_time = self.actions.front().map_or(NEVER, |(time, _)| *time);
+            let poll_time = self.find_meter_poll_time(sample_time);
             let stop_time = end
-                .min(sample_time)
+                .min(poll_time)
                 .min(action_time)
                 .min(self.operator.renew_at);
             run_windows(
@@ -314,12 +316,15 @@ impl<'a> Simulation<'a> {
                 &mut self.window_index,
                 self.options.is_parallel,
                 |shard| {
-                    if stop_time == sample_time {
-                        shard.sample_power(sample_time);
+                    if stop_time == poll_time {
+                        shard.sample_power(poll_time);
                     }
                 },
             );
             self.now = stop_time;
+            if self.now == poll_time {
+                self.poll_grid_meter();
+            }
             if self.now == sample_time {
                 self.record_samples();
                 self.answer_time_alarms();
@@ -364,6 +369,22 @@ impl<'a> Simulation<'a> {
     pub fn reboot_machine(&mut self, id: NodeId) {
         let now = self.now;
         self.update_host(id, |host, _| host.clock.reboot(now));
+    }
+
+    /// Returns the gateways' next poll of the grid meter, up to the next sample.
+    fn find_meter_poll_time(&self, sample_time: Instant) -> Instant {
+        let interval_us = GridReadings::POLL_INTERVAL.as_micros() as u64;
+        let count = (sample_time.0 - self.now.0).saturating_sub(1) / interval_us;
+        Instant(sample_time.0 - count * interval_us)
+    }
+
+    fn poll_grid_meter(&mut self) {
+        let (now, Some(power)) = (self.now, self.read_grid_power()) else {
+            return;
+        };
+        for id in (0..self.scenario.settings.gateway_count).map(NodeId::from_gateway_index) {
+            self.update_host(id, |host, _| host.record_grid_reading(now, power));
+        }
     }
 
     fn renew_setpoint(&mut self) {
