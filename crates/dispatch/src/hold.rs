@@ -3,6 +3,7 @@
 use crate::timing::{INSTANT_MARGIN, MAX_TRANSIENT};
 use nexbridge_types::battery::REVERT_TIMEOUT;
 use nexbridge_types::{Instant, Power};
+use std::time::Duration;
 
 /// The number of losses that a lease can state.
 pub const HOLD_COUNT: usize = 4;
@@ -10,9 +11,30 @@ pub const HOLD_COUNT: usize = 4;
 /// Half of the tolerance.
 const MAX_EXCESS_SHARE: f64 = 0.005;
 
+/// The part of a hold that ramp-limited inverters deliver. It outlasts the hold's end, and falls linearly to zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct RampDown {
+    /// From 0 to 1.
+    pub share: f64,
+    pub duration: Duration,
+}
+
+impl RampDown {
+    /// Returns the share of a power that remains at `time`, if it ends at `end`.
+    fn compute_remainder(self, end: Instant, time: Instant) -> f64 {
+        if time < end {
+            1.0
+        } else if time < end + self.duration {
+            self.share * (1.0 - (time - end).div_duration_f64(self.duration))
+        } else {
+            0.0
+        }
+    }
+}
+
 /// The summed power of the sites of one loss. It is from `lowest_power` to `highest_power`, and ends at an unknown
 /// instant from `earliest_end` to `latest_end`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Hold {
     /// Identifies the loss in successive announcements. It is zero if there is none.
     pub id: u8,
@@ -22,6 +44,7 @@ pub struct Hold {
     pub command: Power,
     pub earliest_end: Instant,
     pub latest_end: Instant,
+    pub ramp_down: RampDown,
 }
 
 impl Hold {
@@ -37,6 +60,11 @@ impl Hold {
     /// Returns the largest magnitude of the power.
     pub fn get_magnitude(&self) -> Power {
         self.highest_power.max(-self.lowest_power)
+    }
+
+    /// Returns the instant from which the sites deliver nothing.
+    pub fn get_idle_time(&self) -> Instant {
+        self.latest_end + self.ramp_down.duration
     }
 
     /// Returns the instant at which the survivors replace the power. If the true end is any other one, the fleet is
@@ -58,21 +86,23 @@ impl Hold {
 
     /// Returns the power on which the survivors count at `time`.
     pub fn compute_presumed_power(&self, time: Instant, command: Power) -> Power {
-        let (lowest, highest) = (self.lowest_power, self.highest_power);
         let [earliest_end, transient_end, latest_end] = self.list_changes();
         let time = time + INSTANT_MARGIN;
-        if time < earliest_end {
-            return select_power(lowest, highest, command);
-        }
-        if time >= latest_end {
+        if time >= self.get_idle_time() {
             return Power::ZERO;
         }
-        let power = select_power(lowest.min(Power::ZERO), highest.max(Power::ZERO), command);
+        let [early, late] = [earliest_end, latest_end].map(|end| {
+            let remainder = self.ramp_down.compute_remainder(end, time);
+            [self.lowest_power, self.highest_power]
+                .map(|power| Power((power.0 as f64 * remainder) as i64))
+        });
+        let power = select_power(early[0].min(late[0]), early[1].max(late[1]), command);
         if time < transient_end || self.get_magnitude().0 <= command.0.abs() {
             return power;
         }
-        // It has probably ended, and the survivors alone must then be between zero and the command.
-        power.clamp(command.min(Power::ZERO), command.max(Power::ZERO))
+        // It has probably ended, and the fleet must then be between zero and the command.
+        let probable = select_power(early[0], early[1], command);
+        probable + (power - probable).clamp(command.min(Power::ZERO), command.max(Power::ZERO))
     }
 
     /// Returns the instants at which the presumed power may change. From the second one, P1 bounds the fleet's power.
@@ -85,7 +115,7 @@ impl Hold {
         ]
     }
 
-    /// Returns the share of the initial presumed power that remains at `time`.
+    /// Returns the share of the initial presumed power that the sites still write at `time`.
     pub(crate) fn compute_weight(&self, time: Instant, command: Power) -> f64 {
         if time + INSTANT_MARGIN < self.earliest_end {
             return 1.0;
@@ -94,7 +124,11 @@ impl Hold {
         if initial == Power::ZERO {
             return 0.0;
         }
-        (self.compute_presumed_power(time, command).0 as f64 / initial.0 as f64).clamp(0.0, 1.0)
+        let written = Self {
+            ramp_down: RampDown::default(),
+            ..*self
+        };
+        (written.compute_presumed_power(time, command).0 as f64 / initial.0 as f64).clamp(0.0, 1.0)
     }
 }
 
@@ -140,6 +174,28 @@ mod tests {
         ] {
             let hold = hold.with_powers([Power(power_w); 2]);
             let presumed_w = [1_900_000, 2_100_000, 2_700_000]
+                .map(|time| hold.compute_presumed_power(Instant(time), Power(1_000)).0);
+            assert_eq!(presumed_w, expected_w);
+        }
+    }
+
+    #[test]
+    fn ramp_limited_share_falls_linearly_from_the_end_that_keeps_the_fleet_short() {
+        let hold = Hold {
+            earliest_end: Instant(2_020_000),
+            latest_end: Instant(2_520_000),
+            ramp_down: RampDown {
+                share: 0.5,
+                duration: Duration::from_secs(2),
+            },
+            ..Hold::default()
+        };
+        for (power_w, expected_w) in [
+            (800, [800, 800, 300, 100, 0]),
+            (-800, [-800, -400, -200, 0, 0]),
+        ] {
+            let hold = hold.with_powers([Power(power_w); 2]);
+            let presumed_w = [1_000_000, 2_000_000, 3_000_000, 4_000_000, 4_500_000]
                 .map(|time| hold.compute_presumed_power(Instant(time), Power(1_000)).0);
             assert_eq!(presumed_w, expected_w);
         }

@@ -36,7 +36,7 @@ mod zone;
 pub use circulation::{CapShare, Envelope, Flows};
 pub use controller::{Controller, OfferRequest, StatusNoise};
 pub use device::{Device, READING_TIMEOUT};
-pub use hold::{HOLD_COUNT, Hold, OwnHold};
+pub use hold::{HOLD_COUNT, Hold, OwnHold, RampDown};
 pub use lease::{Lease, LeaseTimes};
 pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use mean::{MeanOrigin, RatioMean};

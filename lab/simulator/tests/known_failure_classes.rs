@@ -149,7 +149,6 @@ fn small_fleet_with_round_trips_of_300_ms_balances_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "no_swing")]
 fn lost_ramp_limited_site_stays_within_the_command() {
     let mut scenario = build_balancing_ring();
     scenario.inverters = vec![Inverter::IDEAL; 8];

@@ -86,6 +86,11 @@ impl Controller {
             .unwrap_or(RevertWindow::USUAL)
     }
 
+    /// Returns the inverter's ramp limit in W/s, if commissioning has found one.
+    pub fn get_ramp_limit(&self) -> Option<f64> {
+        Some(self.device.get_ramp_rate()).filter(|rate| rate.is_finite())
+    }
+
     /// Whether [`Self::poll_write`] must be called again just before the driver sends its waiting setpoint.
     pub fn is_write_provisional(&self) -> bool {
         self.device.is_write_provisional()

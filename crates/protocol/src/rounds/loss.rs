@@ -5,6 +5,7 @@
 
 use super::finished_epoch::{FinishedEpoch, get_capacity, is_major_loss};
 use super::history::{FaultWindow, History, widen_range};
+use super::ramp_down::LostRamps;
 use super::silences::Silence;
 use crate::command::HeldLease;
 use crate::wire::lanes::MissingPower;
@@ -31,6 +32,8 @@ pub struct Loss {
     /// The last one that all of them have certainly followed.
     followed_command: Power,
     capacity_share: f64,
+    /// `None` for a hold of an earlier term, which keeps its stated ramp.
+    ramps: Option<LostRamps>,
     /// When the grid meter has given the power.
     pub metered_at: Option<Instant>,
     /// Whether that differs from the power that the commands give.
@@ -114,6 +117,7 @@ impl Loss {
             followed_command: history.find_command(followed_until).1,
             held_commands: history.find_command_range(followed_until..=window.silent_from),
             capacity_share: epoch.compute_lost_share(),
+            ramps: (evidence.previous).map(|previous| LostRamps::from_totals(previous, epoch)),
             metered_at: None,
             is_corrected: false,
             leased_at: None,
@@ -162,6 +166,18 @@ impl Loss {
         self.hold = self.hold.with_powers([power; 2]);
         (self.metered_at, self.is_corrected, self.switch_at) = (Some(now), true, None);
         self.is_significant = true;
+        self.update_ramp_down();
+    }
+
+    fn update_ramp_down(&mut self) {
+        if let Some(ramps) = &self.ramps {
+            self.hold.ramp_down = ramps.compute_ramp_down(self.hold.get_magnitude());
+        }
+    }
+
+    /// Returns from when the sites deliver nothing. It depends on charge levels.
+    pub fn get_idle_time(&self) -> Instant {
+        self.ended_at.max(self.hold.get_idle_time())
     }
 
     /// Adds the uncertainty of `other`, whose sites have replaced some of this loss's.
@@ -201,6 +217,7 @@ impl Loss {
             held_commands: [hold.command; 2],
             followed_command: hold.command,
             capacity_share: 0.0,
+            ramps: None,
             metered_at: None,
             is_corrected: false,
             leased_at: Some(announced_at),
@@ -234,6 +251,10 @@ impl Loss {
             self.has_returned = true;
             self.set_missing_power(MissingPower::default());
         }
+        if let Some(ramps) = &mut self.ramps {
+            ramps.subtract_returned_sites(epoch);
+        }
+        self.update_ramp_down();
         let target = if epoch.has_quorum {
             self.hold.command
         } else {

@@ -37,8 +37,9 @@ impl Losses {
         if basis.has_quorum && !epoch.has_quorum {
             return;
         }
-        (self.losses)
-            .retain(|loss| !loss.is_leased_before(epoch) || epoch.started_at < loss.ended_at);
+        (self.losses).retain(|loss| {
+            !loss.is_leased_before(epoch) || epoch.started_at < loss.get_idle_time()
+        });
         self.subtract_returned_power(epoch, basis);
         if !(evidence.previous).is_some_and(|previous| previous.has_same_sites(epoch)) {
             self.add_missing_power(epoch, basis, evidence);
@@ -156,7 +157,7 @@ impl Losses {
         let mut holds = Vec::from_iter(
             leased
                 .map(|loss| loss.hold)
-                .filter(|hold| now < hold.latest_end),
+                .filter(|hold| now < hold.get_idle_time()),
         );
         while holds.len() > HOLD_COUNT {
             let smallest = (0..holds.len()).min_by_key(|index| holds[*index].get_magnitude());

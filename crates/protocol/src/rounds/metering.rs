@@ -35,8 +35,9 @@ impl HoldMeter {
         totals: &FleetTotals,
     ) {
         let major_losses = losses.iter().filter(|loss| loss.is_major);
-        self.disturbed_until =
-            major_losses.fold(self.disturbed_until, |time, loss| time.max(loss.ended_at));
+        self.disturbed_until = major_losses.fold(self.disturbed_until, |time, loss| {
+            time.max(loss.get_idle_time())
+        });
         let calm_period = self.disturbed_until + READING_DELAY..=started_at;
         let steady =
             (self.readings).find_steady_error(|time| calm_period.contains(&time), history, totals);
@@ -88,7 +89,7 @@ fn find_measurable_start(loss: &Loss) -> Option<Instant> {
 
 /// Whether [`predict_error`] has the term of `loss` in a reading at `time`.
 fn is_predictable(loss: &Loss, time: Instant) -> bool {
-    if !loss.is_major || time >= loss.ended_at.max(loss.hold.latest_end) + READING_DELAY {
+    if !loss.is_major || time >= loss.get_idle_time() + READING_DELAY {
         return true;
     }
     let has_switched = (loss.switch_at).is_some_and(|start| time >= start + READING_DELAY);

@@ -19,6 +19,7 @@ mod metering;
 mod open_epoch;
 mod open_epochs;
 mod probes;
+mod ramp_down;
 mod repetitions;
 mod shares;
 mod silences;
@@ -459,6 +460,8 @@ impl Rounds {
             age: now - started_at,
             revert_window: (context.command.controller.as_ref())
                 .map_or(RevertWindow::USUAL, Controller::get_revert_window),
+            ramp_limits: (context.command.controller.as_ref())
+                .map_or_else(Default::default, lanes::RampLimits::from_controller),
             missing_powers,
             returned_powers: context.command.list_held_powers(now),
             membership_tag: *self

@@ -2,7 +2,9 @@
 
 use super::announcement::{EpochResult, Statement};
 use super::timer_classes::{MAX_REVERT_TIME, TIMER_CLASS_LANE_COUNT, TimerClasses};
-use nexbridge_dispatch::{FleetTotals, HOLD_COUNT, LANE_COUNT, LaneUnit, Offer, define_lanes};
+use nexbridge_dispatch::{
+    Controller, FleetTotals, HOLD_COUNT, LANE_COUNT, LaneUnit, Offer, define_lanes,
+};
 use nexbridge_push_sum::gather::{Gather, GatherMessage, Sum};
 use nexbridge_types::battery::RevertWindow;
 use nexbridge_types::service::TotalsSource;
@@ -28,6 +30,9 @@ define_lanes! {
     REVERT_TIME_LANE;
     /// See [`TimerClasses`].
     TIMER_CLASS_LANES[TIMER_CLASS_LANE_COUNT];
+    /// See [`RampLimits`].
+    RAMP_CAPACITY_LANE;
+    RAMP_RATE_LANE;
     /// At each of the statement's `held_commands`, the initiator adds the shares of all sites that the leases count,
     /// and each site subtracts its own.
     MISSING_POWER_LANES[2];
@@ -96,6 +101,7 @@ pub(crate) struct Input {
     pub age: Duration,
     pub is_withholding: bool,
     pub revert_window: RevertWindow,
+    pub ramp_limits: RampLimits,
     pub missing_powers: [Power; 2],
     pub returned_powers: [Power; HOLD_COUNT],
 }
@@ -120,6 +126,10 @@ impl Input {
             lanes[IDLE_LANE] = i32::from(self.is_idle);
             lanes[KEPT_CAPACITY_LANE] =
                 i32::from(!self.is_idle) * unit.encode(self.leased_capacity.0 as f64);
+            if self.offer.is_in_service() {
+                lanes[RAMP_CAPACITY_LANE] = unit.encode(self.ramp_limits.capacity.0 as f64);
+                lanes[RAMP_RATE_LANE] = unit.encode(self.ramp_limits.w_per_s);
+            }
             lanes[MEMBERSHIP_LANE] = self.membership_tag;
             let encode =
                 |duration: Duration| duration.div_duration_f64(DURATION_UNIT).round() as i32;
@@ -131,6 +141,24 @@ impl Input {
             }
         }
         lanes
+    }
+}
+
+/// Sums over the sites in service whose inverters have a ramp limit. No term depends on a charge level.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RampLimits {
+    pub capacity: Energy,
+    pub w_per_s: f64,
+}
+
+impl RampLimits {
+    pub fn from_controller(controller: &Controller) -> Self {
+        let capacity = controller.get_capacity();
+        (controller.get_ramp_limit()).map_or_else(Self::default, |w_per_s| Self {
+            capacity,
+            // The lanes have room for every site's capacity.
+            w_per_s: w_per_s.min(capacity.0 as f64),
+        })
     }
 }
 
@@ -170,6 +198,7 @@ pub(crate) struct Gathered {
     /// Of the earliest times at which the sites' inverters revert.
     pub mean_revert_time: Duration,
     pub timer_classes: TimerClasses,
+    pub ramp_limits: RampLimits,
     pub missing_power: MissingPower,
     pub returned_powers: [Power; HOLD_COUNT],
 }
@@ -208,6 +237,10 @@ impl Gathered {
             mean_age: decode_mean(AGE_LANE),
             mean_revert_time: decode_mean(REVERT_TIME_LANE),
             timer_classes: TimerClasses(TIMER_CLASS_LANES.map(|lane| lanes[lane])),
+            ramp_limits: RampLimits {
+                capacity: Energy(unit.decode(lanes[RAMP_CAPACITY_LANE])),
+                w_per_s: unit.decode(lanes[RAMP_RATE_LANE]) as f64,
+            },
             missing_power: MissingPower {
                 commands: statement.held_commands.map(Power::from),
                 powers: MISSING_POWER_LANES.map(|lane| Power(unit.decode(lanes[lane]))),

@@ -1,11 +1,13 @@
 //! The times and the holds of an announced lease. Most depend on charge levels, so all have a fixed length.
 
 use super::announcement::EpochResult;
-use nexbridge_dispatch::{HOLD_COUNT, Hold, INSTANT_MARGIN, LeaseTimes};
+use nexbridge_dispatch::{HOLD_COUNT, Hold, INSTANT_MARGIN, LeaseTimes, RampDown};
 use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
 use nexbridge_types::{Instant, Power};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+
+const RAMP_DOWN_UNIT: Duration = Duration::from_millis(100);
 
 /// A duration, rounded to the nearest millisecond. It saturates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +22,20 @@ impl From<Duration> for Milliseconds {
 impl From<Milliseconds> for Duration {
     fn from(count: Milliseconds) -> Self {
         Self::from_millis(count.0.into())
+    }
+}
+
+/// The milliseconds from an announcement to an instant, which may precede it. It saturates.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct TimeOffset(#[serde(with = "postcard::fixint::le")] i16);
+
+impl TimeOffset {
+    fn new(announced_at: Instant, time: Instant) -> Self {
+        Self(((time.0 as f64 - announced_at.0 as f64) / 1e3).round() as i16)
+    }
+
+    fn to_instant(self, announced_at: Instant) -> Instant {
+        Instant((announced_at.0).saturating_add_signed(i64::from(self.0) * 1_000))
     }
 }
 
@@ -45,9 +61,12 @@ pub struct AnnouncedHold {
     pub id: u8,
     pub lowest_power: CoarsePower,
     pub highest_power: CoarsePower,
-    pub command: CoarsePower,
-    pub earliest_end: Milliseconds,
-    pub latest_end: Milliseconds,
+    pub earliest_end: TimeOffset,
+    pub latest_end: TimeOffset,
+    /// In units of 1 / 255.
+    pub ramp_down_share: u8,
+    /// In units of [`RAMP_DOWN_UNIT`].
+    pub ramp_down_duration: u8,
 }
 
 /// The fields are those of [`LeaseTimes`]. Instants count from the start of the announced epoch.
@@ -67,6 +86,8 @@ pub struct AnnouncedLease {
     pub result: EpochResult,
     pub times: AnnouncedTimes,
     pub holds: [AnnouncedHold; HOLD_COUNT],
+    /// The `command` of the newest hold, at which a site that the lease omits computes its part.
+    pub held_command: CoarsePower,
 }
 
 impl AnnouncedLease {
@@ -89,13 +110,17 @@ impl AnnouncedLease {
                 renewal_at: encode_time(times.renewal_at),
                 step_count: period.div_duration_f64(times.step_interval).round() as u8,
             },
+            held_command: holds[0].command.into(),
             holds: holds.map(|hold| AnnouncedHold {
                 id: hold.id,
                 lowest_power: hold.lowest_power.into(),
                 highest_power: hold.highest_power.into(),
-                command: hold.command.into(),
-                earliest_end: encode_time(hold.earliest_end),
-                latest_end: encode_time(hold.latest_end),
+                ramp_down_share: (hold.ramp_down.share * f64::from(u8::MAX)).round() as u8,
+                ramp_down_duration: (hold.ramp_down.duration)
+                    .div_duration_f64(RAMP_DOWN_UNIT)
+                    .round() as u8,
+                earliest_end: TimeOffset::new(announced_at, hold.earliest_end),
+                latest_end: TimeOffset::new(announced_at, hold.latest_end),
             }),
         }
     }
@@ -117,9 +142,13 @@ impl AnnouncedLease {
             id: hold.id,
             lowest_power: hold.lowest_power.into(),
             highest_power: hold.highest_power.into(),
-            command: hold.command.into(),
-            earliest_end: announced_at + hold.earliest_end.into(),
-            latest_end: announced_at + hold.latest_end.into(),
+            command: self.held_command.into(),
+            ramp_down: RampDown {
+                share: f64::from(hold.ramp_down_share) / f64::from(u8::MAX),
+                duration: RAMP_DOWN_UNIT * hold.ramp_down_duration.into(),
+            },
+            earliest_end: hold.earliest_end.to_instant(announced_at),
+            latest_end: hold.latest_end.to_instant(announced_at),
         })
     }
 }
