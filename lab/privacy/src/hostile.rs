@@ -138,6 +138,7 @@ impl HostileNeighbor {
             tolerated_stall: Default::default(),
             held_commands: Default::default(),
             basis: Basis::Lease(AnnouncedLease {
+                held_command: Default::default(),
                 result,
                 times: AnnouncedTimes {
                     end: Duration::from_secs(30).into(),
