@@ -9,6 +9,8 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [One rule for switching between results](leases.md)
 - [Taking over when the lost sites stop](takeover.md)
 - [Bounding a hold by facts](hold-bounds.md)
+- [Dating a loss by all gateways, and what no dating can give](loss-dating.md)
+- [The ramps of lost inverters](lost-ramps.md)
 - [Measuring a hold with the grid meter](metered-holds.md)
 - [A gather that repairs itself, without a commit](gather-repair.md)
 - [Loss bursts: debouncing small losses of membership](loss-bursts.md)

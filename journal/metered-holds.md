@@ -15,7 +15,18 @@ part of that step. [No message tells these cases apart](hold-bounds.md#options-t
 | Use only readings from before an epoch that has found no further loss | Sound, but the correction would come 1.7 s after the fault. Computed |
 | **Measure once, before a lease omits the sites** | There is no loop. The difference across the fault cancels the meter's offset, and the hold stays within what a stop or a step can explain |
 
-## Results
+## The leak of the first version
+
+The first version (`dd3cc6b3`) was reverted, because a wiretap's times differed between empty and half-full batteries. By reading, it had two such paths. A reading
+that contradicted the hold made the initiator lease the result that omits the sites, which changes the frames on down links. And it made the loss count as outdated, which hastens
+an announcement. Now a reading changes only the powers and the start of a lease that is due anyway, and the three tests of side channels pass.
+
+The price is that batteries which stop under a constant command are replaced only when their hold would have ended, as without a meter.
+
+The second version also measures losses that overlap, and those that a lease omits already. It takes the meter's offset while no hold is in force, and uses no
+reading from a time at which another hold's power is unknown. In a [continuous restart wave](loss-dating.md#results), the meter took the p90 of the time outside from 3.4 to 1.8 s.
+
+## Results of the first version
 
 A fifth of 60 sites is lost, in two groups that have 12% and 19% of the command. One run each.
 
@@ -31,4 +42,4 @@ readings a second then doubled the time outside of an ordinary crash, from 0.38 
 ## Limits
 
 The simulated meter has no delay and no noise. A meter that refreshes once a second will mostly give no usable reading, and the takeover is then the one
-without a meter; that is reasoned, not run. The time of an announcement depends on no reading, but whether it omits the sites does.
+without a meter; that is reasoned, not run. Neither is a meter's gain error simulated, which after a reversal adds twice that error to a hold.
