@@ -84,6 +84,7 @@ impl Site {
             LaneUnit::from_parameters(&self.parameters),
         );
         let lease = AnnouncedLease {
+            held_command: Default::default(),
             result: EpochResult {
                 source: Default::default(),
                 sequence: sequence - 1,
