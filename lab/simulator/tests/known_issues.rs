@@ -294,7 +294,8 @@ fn mobile_workload_meets_the_deadline() {
 #[test]
 #[should_panic(expected = "lost_share")]
 fn mobile_workload_costs_only_the_lost_share() {
-    assert_rule_holds_in_workload(Workload::Mobile, 20, 40.0, &[1, 2, 3, 4], "lost_share");
+    let seeds = Vec::from_iter(1..=40);
+    assert_rule_holds_in_workload(Workload::Mobile, 20, 40.0, &seeds, "lost_share");
 }
 
 #[test]
