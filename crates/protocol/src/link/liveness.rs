@@ -80,7 +80,7 @@ pub struct Liveness {
     /// The send time of the newest datagram that the peer has acknowledged.
     heard_until: Instant,
     /// When the newest acknowledgement has arrived.
-    pub acknowledged_at: Instant,
+    acknowledged_at: Instant,
     /// The oldest request that no datagram has acknowledged.
     request: Option<Request>,
     is_request_due: bool,
@@ -371,7 +371,7 @@ impl Liveness {
             // The peer is running, so one request probably repairs the loss.
             timeout
         } else {
-            if crate::xp('b') { Duration::from_millis(10) } else { COPY_DELAY.max(timeout / 8) }
+            COPY_DELAY.max(timeout / 8)
         }
     }
 }

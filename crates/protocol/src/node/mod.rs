@@ -231,14 +231,6 @@ impl Node {
                 {
                     self.handle_silent_link(now, link_index);
                 }
-                let l = &self.neighbors[link_index].link.liveness;
-                let before = now - l.get_reply_timeout();
-                if crate::xp('e') && l.needs_copies() && l.acknowledged_at <= before + Duration::from_millis(100) {
-                    self.run_rounds(now, |rounds, context| rounds.abandon(context, link_index, Some(before + Duration::from_millis(5))));
-                }
-                if crate::xp('r') && self.up_links[link_index] && !self.neighbors[link_index].link.liveness.is_up() {
-                    self.run_rounds(now, |rounds, context| rounds.abandon(context, link_index, None));
-                }
                 self.update_link_state(now, link_index);
                 // While the link is down, a gather may have come to need it, or the failure may have lasted.
                 if !self.up_links[link_index] {

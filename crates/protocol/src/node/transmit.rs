@@ -134,7 +134,7 @@ impl Node {
         while output.len() >= max_length
             && let Some(mut frame) = self.rounds.epochs.poll_frame(now, link_index, is_link_slow)
         {
-            if !has_loss_bursts(now, &self.neighbors) && !(crate::xp('p') && is_link_slow) {
+            if !has_loss_bursts(now, &self.neighbors) {
                 let Neighbor { pruning, link, .. } = &mut self.neighbors[link_index];
                 pruning.prune_frame(&mut frame, &link.liveness);
             }

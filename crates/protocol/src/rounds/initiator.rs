@@ -241,7 +241,7 @@ impl Rounds {
         let own_epochs = (self.epochs.iterate_attached()).filter(|epoch| epoch.id.rank == rank);
         let oldest = own_epochs
             .rev()
-            .take_while(|epoch| !epoch.is_collected && !(crate::xp('s') && epoch.engine.get_sum().is_some()))
+            .take_while(|epoch| !epoch.is_collected)
             .last();
         oldest.map_or(Duration::ZERO, |epoch| now - epoch.started_at)
     }

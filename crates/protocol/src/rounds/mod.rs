@@ -243,11 +243,6 @@ impl Rounds {
         self.collect_results(context);
     }
 
-    pub fn abandon(&mut self, context: &mut Context, link_index: usize, before: Option<Instant>) {
-        self.epochs.abandon(link_index, before);
-        self.collect_results(context);
-    }
-
     fn get_terms_mut(&mut self, rank: Rank) -> &mut TermHistory {
         if rank.is_gateway_term() {
             &mut self.gateway_terms

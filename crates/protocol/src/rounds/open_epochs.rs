@@ -198,16 +198,6 @@ impl OpenEpochs {
         }
     }
 
-    pub fn abandon(&mut self, link_index: usize, before: Option<Instant>) {
-        for index in 0..self.epochs.len() {
-            let epoch = &mut self.epochs[index];
-            if epoch.is_detached || before.is_some_and(|before| epoch.repetitions.get_awaited_time(link_index).is_none_or(|t| t > before)) { continue; }
-            let previous_sum = epoch.engine.get_sum();
-            epoch.engine.abandon_link(link_index, before.is_none());
-            self.handle_step(index, previous_sum);
-        }
-    }
-
     /// Bit `i` is set if there is a frame for link `i`.
     pub fn get_unsent_links(&self) -> u64 {
         let attached = self.epochs.iter().filter(|epoch| !epoch.is_detached);
@@ -297,7 +287,7 @@ impl OpenEpochs {
         let confirmation = get_result_id(epoch).and_then(|id| self.find_confirmation(id));
         Some(EpochFrame {
             id: epoch.id,
-            announcement: (is_announced && (!is_copy || crate::xp('a'))).then(|| Announcement {
+            announcement: (is_announced && !is_copy).then(|| Announcement {
                 age: now - epoch.started_at,
                 max_age: now - epoch.earliest_started_at,
                 ..epoch.announcement.clone()

@@ -139,14 +139,6 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         self.advance();
     }
 
-    pub fn abandon_link(&mut self, link_index: usize, all: bool) {
-        let n = self.links.iter().filter(|link| link.get_peer().is_some()).count();
-        if all || n >= 2 && self.links[link_index].get_peer().is_none() {
-            self.links[link_index].reset(Reset::Link);
-            self.advance();
-        }
-    }
-
     /// Makes [`Self::poll_message`] return the link's state again, for a retransmission or a reply.
     pub fn repeat_message(&mut self, link_index: usize) {
         self.links[link_index].is_unsent = true;
