@@ -323,7 +323,7 @@ impl BulkLink {
     ) -> Option<(Option<SocketAddr>, usize)> {
         datagram[0] = BULK_DATAGRAM_TAG;
         let output = &mut datagram[1..];
-        let handshake = self.link.poll_handshake(output);
+        let handshake = self.link.poll_queued_datagram(output);
         let (destination, length) = handshake.or_else(|| self.write_data(now, output))?;
         let destination = Some(destination).filter(|address| *address != UNKNOWN_ADDRESS);
         Some((destination, 1 + length))

@@ -31,7 +31,7 @@ fn datagrams_are_unchanged() {
     let (mut golden, mut buffer) = (GoldenBytes::default(), [0; MAX_DATAGRAM_LENGTH]);
     links[0].handle_timeout(now, &identities[0], rng);
     for (sender, recipient) in [(0, 1), (1, 0)] {
-        let (_, length) = links[sender].poll_handshake(&mut buffer).unwrap();
+        let (_, length) = links[sender].poll_queued_datagram(&mut buffer).unwrap();
         let datagram = &buffer[..length];
         golden.add_bytes("handshake", datagram);
         let input = (

@@ -4,6 +4,7 @@
 //! request, and the link is down once no datagram has acknowledged a request for a whole timeout.
 //! An acknowledgement proves both directions, so a one-way link is down at both ends.
 
+use super::congestion::Congestion;
 use crate::context::LinkActivity;
 use crate::wire::datagram::Acknowledgement;
 use nexbridge_types::battery::REVERT_TIMEOUT;
@@ -25,6 +26,8 @@ const REQUESTS_PER_TIMEOUT: u32 = 5;
 /// Repeated requests overlap instead of each waiting for its reply, so that detecting a failure takes
 /// 3.3 reply timeouts instead of 6.
 const OVERLAPPING_REQUEST_COUNT: u32 = 3;
+/// The requests in a row that repeat the awaited frames.
+const REPETITION_COUNT: u32 = 2;
 /// On a slow link, frames are copied and requests are repeated after this long.
 pub const COPY_DELAY: Duration = Duration::from_millis(40);
 /// From the first request. A busy host stalls for a few hundred ms, and a shorter timeout leaves its
@@ -62,6 +65,7 @@ pub enum Wait {
 pub struct Liveness {
     /// The least excess of the reply timeout over the round trip.
     pub min_retry_margin: Duration,
+    pub congestion: Congestion,
     is_up: bool,
     /// When the link last went down.
     down_at: Instant,
@@ -100,6 +104,7 @@ impl Liveness {
     pub fn new(now: Instant) -> Self {
         Self {
             min_retry_margin: MIN_RETRY_MARGIN,
+            congestion: Congestion::default(),
             is_up: false,
             down_at: now,
             has_timed_out: false,
@@ -178,6 +183,16 @@ impl Liveness {
             .min(MAX_RETRY_INTERVAL)
     }
 
+    /// Returns for how long a frame must have awaited its reply to be repeated now, unless none is to be. Later requests
+    /// only test the peer, because their frames would add to a queue that may be the cause of the silence.
+    pub fn find_repetition_age(&self) -> Option<Duration> {
+        let retry_count = self.request.map_or(0, |request| request.retry_count);
+        match self.congestion.get_round_trip() {
+            Some(round_trip) => (retry_count == 0).then_some(round_trip * 3 / 2),
+            None => (retry_count < REPETITION_COUNT || !self.is_up).then_some(Duration::ZERO),
+        }
+    }
+
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.retry_at
     }
@@ -221,13 +236,24 @@ impl Liveness {
         self.is_request_due |= self.request.is_none();
     }
 
-    /// Returns the counter for a datagram that is sent now, and whether it is a request.
-    pub fn record_send(&mut self, now: Instant) -> (u64, bool) {
+    /// Whether the next datagram is a request.
+    pub fn sends_request(&self) -> bool {
+        self.is_request_due || self.is_probing()
+    }
+
+    /// Whether the link sends only requests and answers every datagram, so that it is up as soon as possible. Behind a
+    /// queue, each probe would then circulate until the queue has drained.
+    pub fn is_probing(&self) -> bool {
+        !self.is_up && !self.congestion.is_standing()
+    }
+
+    /// Returns the counter for a datagram that is sent now.
+    pub fn record_send(&mut self, now: Instant) -> u64 {
         let counter = self.next_counter;
         self.next_counter += 1;
         self.send_times[(counter % SEND_HISTORY_LENGTH) as usize] = now;
-        let is_request = std::mem::take(&mut self.is_request_due) || !self.is_up;
-        if is_request {
+        if self.sends_request() {
+            self.is_request_due = false;
             self.request.get_or_insert(Request {
                 counter,
                 sent_at: now,
@@ -235,7 +261,7 @@ impl Liveness {
             });
             self.retry_at = Some(now + self.get_request_interval(now));
         }
-        (counter, is_request)
+        counter
     }
 
     /// Arms or clears the retransmission timer. `has_just_sent` restarts a running timer, but only
@@ -281,6 +307,9 @@ impl Liveness {
         let round_trip = (acknowledgement.get_exact_delay())
             .filter(|_| lag < SEND_HISTORY_LENGTH)
             .map(|delay| (now - sent_at).saturating_sub(delay));
+        if let Some(round_trip) = round_trip.filter(|_| self.sample_count > 0) {
+            (self.congestion).record_round_trip(now, round_trip, self.least_round_trip);
+        }
         // A reply that comes after the verdict is the only sign that the timeout has become too short.
         if let Some(round_trip) = round_trip.filter(|_| {
             (self.is_up || self.has_timed_out || self.sample_count == 0)
@@ -363,6 +392,7 @@ impl Liveness {
             ((now - self.down_at) / 4)
                 .min(MAX_PROBE_INTERVAL)
                 .max(timeout)
+                .max(self.congestion.get_round_trip().unwrap_or_default() / 2)
         } else if retry_count + 1 >= REQUESTS_PER_TIMEOUT {
             timeout
         } else if !self.needs_copies() {

@@ -1,8 +1,11 @@
 //! An encrypted, authenticated link to one neighbor: sessions, rekeying and address changes.
 
+mod congestion;
 mod handshake;
 mod liveness;
+mod path_mtu;
 mod peer_clock;
+mod reassembly;
 mod replay;
 mod sealed;
 mod stream;
@@ -13,15 +16,19 @@ pub use liveness::{COPY_DELAY, Liveness, MIN_LINK_TIMEOUT, STALL_MEMORY, Wait, n
 pub use sealed::{open_message, seal_message};
 pub use stream::{BacklogOverflow, Stream, StreamLimits};
 
-use crate::wire::DatagramError;
 use crate::wire::datagram::{
-    Acknowledgement, COUNTER_LENGTH, HEADER_LENGTH, Header, Kind, LinkHeader, Timestamp,
+    Acknowledgement, COUNTER_LENGTH, HEADER_LENGTH, Header, Kind, LinkHeader, MAX_PLAINTEXT_LENGTH,
+    Timestamp,
 };
+use crate::wire::fragment::{FRAGMENT_OVERHEAD, Fragment};
+use crate::wire::{DatagramError, MAX_DATAGRAM_LENGTH};
 use bytes::{Buf, BufMut};
 use handshake::{HandshakeDatagram, Handshaker, Initiation, Session};
 use nexbridge_types::{Instant, LevelRange, Member};
+use path_mtu::PathMtu;
 use peer_clock::PeerClock;
 use rand::Rng;
+use reassembly::Reassembly;
 use replay::ReplayWindow;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -42,6 +49,9 @@ const LOSS_BURST_MEMORY: Duration = Duration::from_secs(60);
 /// After this many processes of the peer, the link starts again instead of remembering another.
 const MAX_FORMER_INCARNATION_COUNT: usize = 64;
 
+/// What encryption adds to a plaintext.
+const DATAGRAM_OVERHEAD: usize = MAX_DATAGRAM_LENGTH - MAX_PLAINTEXT_LENGTH;
+
 /// A session that this node has accepted and that the initiator has yet to use.
 struct PendingSession {
     session: Session,
@@ -53,6 +63,10 @@ pub struct Link {
     pub peer: Member,
     pub liveness: Liveness,
     peer_clock: PeerClock,
+    path_mtu: PathMtu,
+    /// Sealed datagrams, which follow the first fragment.
+    unsent_fragments: VecDeque<(SocketAddr, Vec<u8>)>,
+    reassembly: Reassembly,
     /// The source of the newest authenticated datagram, initially the manifest's address.
     address: Option<SocketAddr>,
     /// The source of the newest handshake that this node could not authenticate.
@@ -86,6 +100,9 @@ impl Link {
         Self {
             liveness: Liveness::new(now),
             peer_clock: PeerClock::default(),
+            path_mtu: PathMtu::default(),
+            unsent_fragments: VecDeque::new(),
+            reassembly: Reassembly::default(),
             address: peer.address,
             unverified_address: None,
             handshaker: Handshaker::new(identity, peer.keys.link, rng.random()),
@@ -136,6 +153,11 @@ impl Link {
         Some(self.current.as_ref()?.peer_parameters.levels)
     }
 
+    /// Longer datagrams are sent in fragments.
+    pub fn get_max_datagram_length(&self) -> usize {
+        self.path_mtu.get_max_length()
+    }
+
     pub fn has_loss_bursts(&self, now: Instant) -> bool {
         now < self.loss_bursts_expected_until
     }
@@ -150,7 +172,7 @@ impl Link {
         self.peer_clock.compute_max_transit(now, sent_at)
     }
 
-    /// Returns the plaintext of a data datagram, which starts with its link header.
+    /// Returns the plaintext of a data datagram, which starts with its link header, unless a fragment of it is missing.
     pub fn handle_datagram<'a>(
         &mut self,
         now: Instant,
@@ -160,9 +182,7 @@ impl Link {
         rng: &mut impl Rng,
     ) -> Result<Option<&'a [u8]>, DatagramError> {
         if kind == Kind::Data {
-            return self
-                .handle_data(now, source, datagram, plaintext, rng)
-                .map(Some);
+            return self.handle_data(now, source, datagram, plaintext, rng);
         }
         let datagram = (self.handshaker.verify_mac(datagram))
             .inspect_err(|_| self.unverified_address = Some(source))?;
@@ -244,7 +264,7 @@ impl Link {
         datagram: &[u8],
         plaintext: &'a mut [u8],
         rng: &mut impl Rng,
-    ) -> Result<&'a [u8], DatagramError> {
+    ) -> Result<Option<&'a [u8]>, DatagramError> {
         let mut ciphertext = &datagram[HEADER_LENGTH..];
         let counter = ciphertext.try_get_uint_le(COUNTER_LENGTH)?;
         let mut decrypt = |session: &Session| {
@@ -274,7 +294,6 @@ impl Link {
                 length
             }
         };
-        let plaintext = &plaintext[..length];
         let missing_count =
             (self.window.get_highest()).map_or(0, |highest| counter.saturating_sub(highest + 1));
         let is_consecutive =
@@ -283,33 +302,52 @@ impl Link {
         if !self.window.accept(counter) {
             return Err(DatagramError::Replayed);
         }
-        let header = LinkHeader::decode(&mut &*plaintext)?;
+        let mut frames = &plaintext[..length];
+        let header = LinkHeader::decode(&mut frames)?;
         if self.window.get_highest() == Some(counter) {
             (self.address, self.highest_received_at) = (Some(source), now);
         }
         if is_consecutive {
             self.liveness.record_stall(now);
         }
+        if !self.liveness.is_up() {
+            self.path_mtu.handle_outage();
+        }
+        if let Some(Acknowledgement { counter, .. }) = header.acknowledgement
+            && let Some(length) = self.path_mtu.handle_acknowledgement(now, counter)
+        {
+            log::warn!(
+                "the path to node {} drops long datagrams, as a small MTU does; sending at most {length} bytes in each",
+                self.peer.id
+            );
+        }
         let round_trip = (header.acknowledgement)
             .and_then(|acknowledgement| self.liveness.handle_acknowledgement(now, acknowledgement));
         self.peer_clock
             .handle_datagram(now, header.sent_at, round_trip);
         // A timeout alone proves no loss. An overloaded host would cause them, and then more traffic.
-        let is_one_way = !self.liveness.is_up() && self.liveness.has_recent_timeout(now);
+        let is_one_way = self.liveness.is_probing() && self.liveness.has_recent_timeout(now);
         // Jitter also leaves gaps, by reordering a batch of datagrams. Only a loss makes an end repeat them.
         let is_burst = missing_count >= MIN_BURST_LENGTH
             && (header.is_request || self.liveness.has_recent_timeout(now));
         if was_working && (is_burst || is_one_way) {
             self.loss_bursts_expected_until = now + LOSS_BURST_MEMORY;
         }
-        // A down link answers at once, because every datagram that it sends is a request.
-        self.is_reply_due |= header.is_request || !self.liveness.is_up();
-        if self.liveness.is_up() {
+        if !self.liveness.is_probing() {
             self.handshake_at = self
                 .rekey_at
                 .max(self.handshake_at.min(now + MAX_HANDSHAKE_RETRY));
         }
-        Ok(plaintext)
+        let mut length = length;
+        if let Some(fragment) = Fragment::decode(frames)? {
+            let Some(frames) = self.reassembly.add_fragment(counter, fragment)? else {
+                return Ok(None);
+            };
+            length = LinkHeader::LENGTH + frames.len();
+            plaintext[LinkHeader::LENGTH..length].copy_from_slice(&frames);
+        }
+        self.is_reply_due |= header.is_request || self.liveness.is_probing();
+        Ok(Some(&plaintext[..length]))
     }
 
     fn promote_session(&mut self, now: Instant, session: Session, rng: &mut impl Rng) {
@@ -325,6 +363,7 @@ impl Link {
             self.window.clear();
             self.liveness.reset(now);
             self.peer_clock = PeerClock::default();
+            self.reassembly = Reassembly::default();
             self.has_peer_restarted = true;
         }
         self.initiation = None;
@@ -371,7 +410,12 @@ impl Link {
             })
     }
 
-    pub fn poll_handshake(&mut self, datagram: &mut [u8]) -> Option<(SocketAddr, usize)> {
+    /// Writes a handshake or a fragment. Call it before each [`Self::seal_datagram`], until it returns `None`.
+    pub fn poll_queued_datagram(&mut self, datagram: &mut [u8]) -> Option<(SocketAddr, usize)> {
+        if let Some((address, bytes)) = self.unsent_fragments.pop_front() {
+            datagram[..bytes.len()].copy_from_slice(&bytes);
+            return Some((address, bytes.len()));
+        }
         let (address, handshake) =
             (self.unsent_handshake.take()).or_else(|| self.unsent_replies.pop_front())?;
         let bytes = handshake.get_bytes();
@@ -384,7 +428,7 @@ impl Link {
         self.current.is_some() && (self.is_reply_due || self.liveness.is_request_due())
     }
 
-    /// Writes the link header into the start of `plaintext`, and encrypts it all into `datagram`.
+    /// Writes the link header into the start of `plaintext`, and encrypts it all, or its first fragment, into `datagram`.
     pub fn seal_datagram(
         &mut self,
         now: Instant,
@@ -392,33 +436,67 @@ impl Link {
         plaintext: &mut [u8],
         datagram: &mut [u8],
     ) -> Option<(SocketAddr, usize)> {
-        let (session, address) = (self.current.as_ref()?, self.address?);
+        let address = self.address.filter(|_| self.current.is_some())?;
         self.is_reply_due = false;
-        let (counter, is_request) = self.liveness.record_send(now);
         let delay_ms =
             u8::try_from((now - self.highest_received_at).as_millis()).unwrap_or(u8::MAX);
         let acknowledgement = self.window.get_highest().map(|highest| Acknowledgement {
             counter: highest as u16,
             delay_ms,
         });
-        LinkHeader {
+        let header = LinkHeader {
             sent_at: now.into(),
-            is_request,
+            is_request: self.liveness.sends_request(),
             acknowledgement,
+        };
+        header.encode(&mut &mut *plaintext);
+        let max_length = self.path_mtu.get_max_length() - DATAGRAM_OVERHEAD;
+        if plaintext.len() <= max_length {
+            let length = self.encrypt_plaintext(now, identity, header, plaintext, datagram);
+            return Some((address, length));
         }
-        .encode(&mut &mut *plaintext);
-        let mut output = datagram;
+        // The acknowledgement names the last fragment, which must show that the path carries the full length.
+        let chunks = plaintext[LinkHeader::LENGTH..]
+            .rchunks(max_length - LinkHeader::LENGTH - FRAGMENT_OVERHEAD)
+            .rev();
+        let count = chunks.len() as u8;
+        for (index, bytes) in (0..).zip(chunks) {
+            let mut plaintext = Vec::new();
+            header.encode(&mut plaintext);
+            Fragment {
+                index,
+                count,
+                bytes,
+            }
+            .encode(&mut plaintext);
+            let length = self.encrypt_plaintext(now, identity, header, &plaintext, datagram);
+            (self.unsent_fragments).push_back((address, datagram[..length].to_vec()));
+        }
+        self.poll_queued_datagram(datagram)
+    }
+
+    /// `plaintext` starts with `header`. Returns the length of the datagram.
+    fn encrypt_plaintext(
+        &mut self,
+        now: Instant,
+        identity: &Identity,
+        header: LinkHeader,
+        plaintext: &[u8],
+        mut output: &mut [u8],
+    ) -> usize {
+        let counter = self.liveness.record_send(now);
+        let length = plaintext.len() + DATAGRAM_OVERHEAD;
+        (self.path_mtu).record_send(counter as u16, length, header.is_request);
         Header {
             kind: Kind::Data,
             sender: identity.id,
         }
         .encode(&mut output);
         output.put_uint_le(counter, COUNTER_LENGTH);
-        let length = session
-            .cipher
-            .write_message(counter, plaintext, output)
+        let session = self.current.as_ref().expect("the link has a session");
+        (session.cipher.write_message(counter, plaintext, output))
             .expect("the plaintext fits a datagram");
-        Some((address, HEADER_LENGTH + COUNTER_LENGTH + length))
+        length
     }
 }
 

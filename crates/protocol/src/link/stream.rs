@@ -168,6 +168,10 @@ impl Stream {
         !self.outgoing.is_empty()
     }
 
+    pub fn has_segment_in_flight(&self) -> bool {
+        self.in_flight_count > 0
+    }
+
     /// Whether the window admits a segment that waits. Those that have arrived behind a gap occupy no queue.
     pub fn has_sendable_segment(&self) -> bool {
         let end_index = self.outgoing.len().min(self.limits.max_sequence_span);

@@ -58,6 +58,8 @@ pub struct LinkStatus {
     pub peer: NodeId,
     pub is_up: bool,
     pub round_trip: Duration,
+    /// In bytes. It is below [`crate::MAX_DATAGRAM_LENGTH`] while the path drops long datagrams.
+    pub max_datagram_length: usize,
     /// From the newest handshake.
     pub peer_levels: Option<LevelRange>,
 }
@@ -161,6 +163,7 @@ impl Node {
             peer: link.peer.id,
             is_up: link.liveness.is_up(),
             round_trip: link.liveness.get_round_trip(),
+            max_datagram_length: link.get_max_datagram_length(),
             peer_levels: link.get_peer_levels(),
         };
         let neighbors = self
@@ -362,7 +365,9 @@ impl Node {
 
     fn repeat_awaited_frames(&mut self, now: Instant, link_index: usize) {
         self.neighbors[link_index].repeat_awaited_frames(now, &self.command.flood);
-        self.rounds.epochs.repeat_awaited_messages(now, link_index);
+        if let Some(age) = (self.neighbors[link_index].link.liveness).find_repetition_age() {
+            (self.rounds.epochs).repeat_awaited_messages(now, link_index, age);
+        }
     }
 
     fn run_rounds(&mut self, now: Instant, step: impl FnOnce(&mut Rounds, &mut Context)) {

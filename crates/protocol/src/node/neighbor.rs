@@ -79,23 +79,30 @@ impl Neighbor {
     }
 
     pub fn repeat_overdue_segments(&mut self, now: Instant) {
+        let liveness = &self.link.liveness;
+        let timeout =
+            (liveness.get_reply_timeout()).max(liveness.find_repetition_age().unwrap_or_default());
         for stream in &mut self.streams {
-            stream.repeat_overdue_segments(now, self.link.liveness.get_reply_timeout());
+            stream.repeat_overdue_segments(now, timeout);
         }
     }
 
     /// Queues the overdue segments again, and the setpoint unless the peer has acknowledged it.
     pub fn repeat_awaited_frames(&mut self, now: Instant, flood: &Flood) {
-        self.repeat_overdue_segments(now);
+        if self.link.liveness.find_repetition_age().is_some() {
+            self.repeat_overdue_segments(now);
+        }
         if flood.is_awaiting_reply(&self.flood) {
             self.flood.repeat_frame();
         }
     }
 
     pub fn write_segments(&mut self, now: Instant, output: &mut &mut [u8]) {
+        let is_congested = self.link.liveness.congestion.is_standing();
         for stream in &mut self.streams {
-            while let Some(segment) =
-                stream.poll_segment(now, output.len().saturating_sub(SEGMENT_OVERHEAD))
+            while !(is_congested && stream.has_segment_in_flight())
+                && let Some(segment) =
+                    stream.poll_segment(now, output.len().saturating_sub(SEGMENT_OVERHEAD))
             {
                 Frame::Segment(segment).encode(output);
             }

@@ -34,7 +34,7 @@ impl AnnouncementPruning {
     /// Removes the announcement from an outgoing `frame`, unless the peer may need it.
     pub fn prune_frame(&mut self, frame: &mut EpochFrame, liveness: &Liveness) {
         // A request is a retransmission, and a peer declines one for an epoch that it does not know.
-        let is_request = liveness.is_request_due() || !liveness.is_up();
+        let is_request = liveness.sends_request();
         let Some(announcement) = frame.announcement.as_ref().filter(|_| !is_request) else {
             return;
         };

@@ -27,7 +27,9 @@ impl Node {
     ) -> Option<Transmit> {
         while self.pending_links != 0 {
             let link_index = self.pending_links.trailing_zeros() as usize;
-            let written = self.neighbors[link_index].link.poll_handshake(datagram);
+            let written = self.neighbors[link_index]
+                .link
+                .poll_queued_datagram(datagram);
             if let Some((destination, length)) =
                 written.or_else(|| self.write_data(now, link_index, datagram))
             {
@@ -39,7 +41,10 @@ impl Node {
                     length,
                 });
             }
-            self.link_timeouts[link_index] = self.neighbors[link_index].link.poll_timeout();
+            let link = &self.neighbors[link_index].link;
+            self.link_timeouts[link_index] =
+                (link.liveness.congestion.get_pause_end(now).into_iter())
+                    .fold(link.poll_timeout(), Instant::min);
             self.pending_links &= !(1 << link_index);
         }
         let transmit = (self.sealed_messages.poll_transmit(datagram))
@@ -132,6 +137,9 @@ impl Node {
         let liveness = &self.neighbors[link_index].link.liveness;
         let is_link_slow = liveness.needs_copies();
         while output.len() >= max_length
+            && (self.neighbors[link_index].link.liveness.congestion)
+                .get_pause_end(now)
+                .is_none()
             && let Some(mut frame) = self.rounds.epochs.poll_frame(now, link_index, is_link_slow)
         {
             if !has_loss_bursts(now, &self.neighbors) {
@@ -143,7 +151,10 @@ impl Node {
             if output.len() >= 2 * max_length && self.manifest.parameters.protocol_level.is_test() {
                 Frame::Unknown(UnknownFrame::TEST).encode(output);
             }
+            let capacity = output.len();
             Frame::Epoch(frame).encode(output);
+            (self.neighbors[link_index].link.liveness.congestion)
+                .record_send(now, capacity - output.len());
         }
     }
 }

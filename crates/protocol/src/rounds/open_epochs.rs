@@ -237,9 +237,13 @@ impl OpenEpochs {
         }
     }
 
-    pub fn repeat_awaited_messages(&mut self, now: Instant, link_index: usize) {
+    /// Repeats those that were sent at least `age` ago.
+    pub fn repeat_awaited_messages(&mut self, now: Instant, link_index: usize, age: Duration) {
         for epoch in self.iterate_attached() {
-            if epoch.engine.get_expectation(link_index).is_some() {
+            let sent_at = epoch.repetitions.get_awaited_time(link_index);
+            if epoch.engine.get_expectation(link_index).is_some()
+                && sent_at.is_none_or(|time| now - time >= age)
+            {
                 epoch.engine.repeat_message(link_index);
                 epoch.repetitions.record_request(now, link_index);
             }

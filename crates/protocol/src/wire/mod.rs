@@ -2,6 +2,7 @@
 
 pub mod announcement;
 pub mod datagram;
+pub mod fragment;
 pub mod frame;
 pub mod lanes;
 pub mod lease;

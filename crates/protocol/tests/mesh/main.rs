@@ -7,6 +7,7 @@ mod links;
 mod local_use;
 mod masks;
 mod network;
+mod paths;
 mod probes;
 mod pruning;
 mod ratio;

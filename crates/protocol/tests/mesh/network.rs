@@ -11,6 +11,7 @@ use std::time::Duration;
 
 const STEP: Duration = Duration::from_millis(5);
 const LINK_DELAY: Duration = Duration::from_millis(20);
+const IP_AND_UDP_HEADER_LENGTH: usize = 28;
 /// A correct wall clock at `Instant(0)`.
 pub const WALL_ORIGIN_MS: i64 = 1_800_000_000_000;
 pub const OPERATOR: SecretKey = SecretKey::from_bytes([200; 32]);
@@ -84,6 +85,33 @@ pub struct Machine {
     pub downlink_delay: Duration,
     /// Adds to the delay of the datagrams that it sends.
     pub uplink_delay: Duration,
+    /// Its path drops longer datagrams in both directions.
+    pub max_datagram_length: Option<usize>,
+    /// The rate of each direction of its path, whose queues are unbounded.
+    pub rate_bit_s: Option<u32>,
+    /// When the uplink's and the downlink's queue are empty.
+    pub queue_ends: [Instant; 2],
+}
+
+impl Machine {
+    /// Returns when a datagram of `length` bytes leaves the queue `direction`, unless the path drops it.
+    fn enqueue_datagram(
+        &mut self,
+        now: Instant,
+        direction: usize,
+        length: usize,
+    ) -> Option<Instant> {
+        if self.max_datagram_length.is_some_and(|limit| length > limit) {
+            return None;
+        }
+        let Some(rate_bit_s) = self.rate_bit_s else {
+            return Some(now);
+        };
+        let bit_count = 8 * (length + IP_AND_UDP_HEADER_LENGTH) as u32;
+        let end = &mut self.queue_ends[direction];
+        *end = now.max(*end) + Duration::from_secs(1) * bit_count / rate_bit_s;
+        Some(*end)
+    }
 }
 
 /// Hosts are indexed with the sites first and the gateways after them.
@@ -332,7 +360,13 @@ impl Network {
                 self.capture
                     .iter_mut()
                     .for_each(|capture| capture.push((index, recipient, datagram.clone())));
-                let arrival = now
+                let length = datagram.len();
+                let Some(dequeued_at) = (self.machines[index].enqueue_datagram(now, 0, length))
+                    .and_then(|time| self.machines[recipient].enqueue_datagram(time, 1, length))
+                else {
+                    continue;
+                };
+                let arrival = dequeued_at
                     + self.machines[index].uplink_delay
                     + self.link_delay
                     + self.machines[recipient].downlink_delay;

@@ -1,0 +1,107 @@
+//! Paths that drop long datagrams or have a low rate.
+
+use crate::network::{Network, build_ring_manifest};
+use nexbridge_protocol::MAX_DATAGRAM_LENGTH;
+use nexbridge_types::{NodeId, ServiceOutput};
+use std::time::Duration;
+
+const SITE_COUNT: u32 = 10;
+/// The site whose path a test changes, and one of its neighbors.
+const SITE: usize = 5;
+const NEIGHBOR: usize = 6;
+
+/// Each site has 6 links to other sites.
+fn start_network() -> Network {
+    let mut manifest = build_ring_manifest(SITE_COUNT, 1);
+    for (id, distance) in (0..SITE_COUNT).flat_map(|id| [(id, 2), (id, 3)]) {
+        let other = (id + distance) % SITE_COUNT;
+        (manifest.links).push((NodeId(id.min(other)), NodeId(id.max(other))));
+    }
+    let mut network = Network::start(manifest);
+    let setpoint = network.build_setpoint(1, 1_000_000, 600_000);
+    network.submit_setpoint(SITE_COUNT as usize, setpoint);
+    network.run_for(5.0);
+    network
+}
+
+fn send_reliable(network: &mut Network, sender: usize, recipient: usize, payload: Vec<u8>) {
+    let peer = NodeId(recipient as u32);
+    network.hosts[sender].observer.output = Some(ServiceOutput::SendReliable { peer, payload });
+    network.run_for(0.005);
+}
+
+#[test]
+fn messages_cross_a_path_that_silently_drops_long_datagrams() {
+    let cases = [
+        (1_232, MAX_DATAGRAM_LENGTH),
+        (1_172, 660),
+        (900, 660),
+        (548, 528),
+    ];
+    for (path_length, expected_length) in cases {
+        let mut network = start_network();
+        network.machines[SITE].max_datagram_length = Some(path_length);
+        let payload = Vec::from_iter((0..50_000).map(|index| (index % 251) as u8));
+        let sent_before = network.hosts[SITE].node.get_counters().bytes_sent;
+        for (sender, recipient) in [(SITE, NEIGHBOR), (NEIGHBOR, SITE)] {
+            send_reliable(&mut network, sender, recipient, payload.clone());
+        }
+        network.run_for(6.0);
+        for index in [SITE, NEIGHBOR] {
+            let payloads = &network.hosts[index].observer.payloads;
+            assert!(
+                *payloads == [payload.clone()],
+                "path of {path_length} bytes"
+            );
+        }
+        let node = &network.hosts[SITE].node;
+        let sent_length = node.get_counters().bytes_sent - sent_before;
+        assert!(sent_length < 150_000, "{sent_length} bytes were sent");
+        let links = node.get_link_statuses();
+        let link = (links.iter()).find(|link| link.peer == NodeId(NEIGHBOR as u32));
+        assert_eq!(link.unwrap().max_datagram_length, expected_length);
+        assert_eq!(network.get_site_count(SITE), Some(SITE_COUNT));
+    }
+}
+
+#[test]
+fn throttled_site_drains_its_queues_and_stays_in_service() {
+    let mut failures = Vec::new();
+    for (rate_bit_s, message_length) in [64_000, 48_000, 40_000, 32_000]
+        .into_iter()
+        .flat_map(|r| [(r, 0), (r, 3000), (r, 20_000)])
+    {
+        let mut network = start_network();
+        network.machines[SITE].rate_bit_s = Some(rate_bit_s);
+        for neighbor in [2, 3, 4, 6, 7, 8] {
+            send_reliable(&mut network, SITE, neighbor, vec![0; message_length]);
+            send_reliable(&mut network, neighbor, SITE, vec![0; message_length]);
+        }
+        let mut line = String::new();
+        let mut is_ok = true;
+        for index in 0..30 {
+            network.run_for(3.0);
+            let delays = network.machines[SITE]
+                .queue_ends
+                .map(|end| end - network.now);
+            let round = network.hosts[SITE].observer.round;
+            let is_in = round.is_some_and(|round| round.is_in_service);
+            line += &format!(
+                " {:.1}/{:.1}{}",
+                delays[0].as_secs_f32(),
+                delays[1].as_secs_f32(),
+                if is_in { "" } else { "!" }
+            );
+            is_ok &=
+                index < 20 || is_in && delays.iter().all(|delay| *delay < Duration::from_secs(1));
+        }
+        println!(
+            "{rate_bit_s} {message_length} {}:{line}",
+            network.hosts[SITE].observer.payloads.len()
+        );
+        if !is_ok {
+            failures.push((rate_bit_s, message_length));
+        }
+    }
+    assert_eq!(failures, []);
+}
