@@ -37,6 +37,8 @@ pub struct LinkReport {
     pub peer: String,
     pub is_up: bool,
     pub round_trip_ms: u64,
+    /// In bytes, while the path drops longer datagrams.
+    pub max_datagram_length: Option<usize>,
 }
 
 /// It contains no charge level.
@@ -202,6 +204,7 @@ fn build_status(
         peer: link.peer.to_string(),
         is_up: link.is_up,
         round_trip_ms: link.round_trip.as_millis() as u64,
+        max_datagram_length: link.max_datagram_length,
     });
     let links = links.collect();
     let is_handover_complete =

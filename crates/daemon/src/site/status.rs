@@ -137,7 +137,13 @@ fn print_lines(status: &SiteStatus, settlement: &str) {
         } else {
             "down".to_owned()
         };
-        println!("link to {}: {state}", link.peer);
+        let limit = (link.max_datagram_length)
+            .map(|length| format!(", small MTU: datagrams of at most {length} bytes"));
+        println!(
+            "link to {}: {state}{}",
+            link.peer,
+            limit.unwrap_or_default()
+        );
     }
 }
 

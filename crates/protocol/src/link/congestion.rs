@@ -1,4 +1,4 @@
-//! Detects a standing queue on a link's path, and paces the epochs' frames while it lasts.
+//! Detects a standing queue on a link's path.
 //!
 //! The reply timeout is capped, so that epochs do not wait long for a dead peer. Behind a longer queue every frame would
 //! be repeated several times, which keeps the queue full. See `journal/real-links.md`.
@@ -10,15 +10,12 @@ use std::time::Duration;
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(300);
 /// A stall of either host delays the acknowledgements of one instant, and a queue those of a longer time.
 const MIN_SAMPLE_GAP: Duration = Duration::from_millis(50);
-/// Per round trip, in bytes. The 8 links of a site then queue for 0.3 s at 64 kbit/s.
-const PACED_LENGTH: u32 = 300;
 
 #[derive(Default)]
 pub struct Congestion {
     /// The newest long sample and the time of the first one, unless a short one has followed.
     delay: Option<(Duration, Instant)>,
     is_standing: bool,
-    next_send_at: Instant,
 }
 
 impl Congestion {
@@ -36,18 +33,5 @@ impl Congestion {
     pub fn get_round_trip(&self) -> Option<Duration> {
         let (round_trip, _) = self.delay.filter(|_| self.is_standing)?;
         Some(round_trip)
-    }
-
-    /// Returns until when the epochs' frames wait.
-    pub fn get_pause_end(&self, now: Instant) -> Option<Instant> {
-        Some(self.next_send_at).filter(|time| self.is_standing && now < *time)
-    }
-
-    /// Takes the `length` in bytes of epoch frames that are sent `now`.
-    pub fn record_send(&mut self, now: Instant, length: usize) {
-        if let Some(round_trip) = self.get_round_trip() {
-            self.next_send_at =
-                self.next_send_at.max(now - round_trip) + round_trip * length as u32 / PACED_LENGTH;
-        }
     }
 }

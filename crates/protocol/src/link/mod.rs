@@ -154,8 +154,8 @@ impl Link {
     }
 
     /// Longer datagrams are sent in fragments.
-    pub fn get_max_datagram_length(&self) -> usize {
-        self.path_mtu.get_max_length()
+    pub fn get_max_datagram_length(&self) -> Option<usize> {
+        Some(self.path_mtu.get_max_length()).filter(|length| *length < MAX_DATAGRAM_LENGTH)
     }
 
     pub fn has_loss_bursts(&self, now: Instant) -> bool {

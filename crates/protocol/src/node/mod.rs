@@ -58,8 +58,8 @@ pub struct LinkStatus {
     pub peer: NodeId,
     pub is_up: bool,
     pub round_trip: Duration,
-    /// In bytes. It is below [`crate::MAX_DATAGRAM_LENGTH`] while the path drops long datagrams.
-    pub max_datagram_length: usize,
+    /// In bytes, while the path drops longer datagrams.
+    pub max_datagram_length: Option<usize>,
     /// From the newest handshake.
     pub peer_levels: Option<LevelRange>,
 }

@@ -13,6 +13,9 @@ use std::time::Duration;
 /// A link carries the announcements of this many epochs after one in which its peer needed it.
 const EAGER_EPOCH_COUNT: u32 = 8;
 
+/// The same on a congested link, counted in the epochs that the peer has joined.
+const CONGESTED_EAGER_EPOCH_COUNT: u32 = 1;
+
 /// The state of one link. It must be discarded when the link goes down.
 #[derive(Default)]
 pub struct AnnouncementPruning {
@@ -20,6 +23,8 @@ pub struct AnnouncementPruning {
     needed_id: Option<EpochId>,
     /// The age of the previous announcement, when it was sent or omitted.
     previous_age: Duration,
+    /// The sequence of the newest epoch of that term that the peer has joined.
+    joined_sequence: u32,
 }
 
 impl AnnouncementPruning {
@@ -29,12 +34,18 @@ impl AnnouncementPruning {
         if !has_other_route || self.needed_id.is_none_or(|id| id.rank != frame.id.rank) {
             self.needed_id = Some(frame.id);
         }
+        self.joined_sequence = frame.id.sequence;
     }
 
     /// Removes the announcement from an outgoing `frame`, unless the peer may need it.
-    pub fn prune_frame(&mut self, frame: &mut EpochFrame, liveness: &Liveness) {
+    pub fn prune_frame(
+        &mut self,
+        frame: &mut EpochFrame,
+        liveness: &Liveness,
+        has_loss_bursts: bool,
+    ) {
         // A request is a retransmission, and a peer declines one for an epoch that it does not know.
-        let is_request = liveness.sends_request();
+        let is_request = liveness.is_request_due() || !liveness.is_up();
         let Some(announcement) = frame.announcement.as_ref().filter(|_| !is_request) else {
             return;
         };
@@ -42,11 +53,18 @@ impl AnnouncementPruning {
         // delays it by one reply timeout in all, instead of one per hop.
         let previous_age = std::mem::replace(&mut self.previous_age, announcement.age);
         let is_late = announcement.age > previous_age + liveness.get_round_trip();
-        let is_redundant = self.needed_id.is_some_and(|id| {
-            id.rank == frame.id.rank
-                && frame.id.sequence.saturating_sub(id.sequence) > EAGER_EPOCH_COUNT
-        });
-        if is_redundant && !is_late {
+        let is_redundant = |sequence: u32, eager_count| {
+            self.needed_id.is_some_and(|id| {
+                id.rank == frame.id.rank && sequence.saturating_sub(id.sequence) > eager_count
+            })
+        };
+        // Announcements are most of a link's load, and behind a queue they are always late.
+        let is_omitted = if liveness.congestion.is_standing() {
+            is_redundant(self.joined_sequence, CONGESTED_EAGER_EPOCH_COUNT)
+        } else {
+            is_redundant(frame.id.sequence, EAGER_EPOCH_COUNT) && !is_late && !has_loss_bursts
+        };
+        if is_omitted {
             frame.announcement = None;
         }
     }

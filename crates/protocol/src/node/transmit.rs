@@ -41,10 +41,7 @@ impl Node {
                     length,
                 });
             }
-            let link = &self.neighbors[link_index].link;
-            self.link_timeouts[link_index] =
-                (link.liveness.congestion.get_pause_end(now).into_iter())
-                    .fold(link.poll_timeout(), Instant::min);
+            self.link_timeouts[link_index] = self.neighbors[link_index].link.poll_timeout();
             self.pending_links &= !(1 << link_index);
         }
         let transmit = (self.sealed_messages.poll_transmit(datagram))
@@ -137,24 +134,17 @@ impl Node {
         let liveness = &self.neighbors[link_index].link.liveness;
         let is_link_slow = liveness.needs_copies();
         while output.len() >= max_length
-            && (self.neighbors[link_index].link.liveness.congestion)
-                .get_pause_end(now)
-                .is_none()
             && let Some(mut frame) = self.rounds.epochs.poll_frame(now, link_index, is_link_slow)
         {
-            if !has_loss_bursts(now, &self.neighbors) {
-                let Neighbor { pruning, link, .. } = &mut self.neighbors[link_index];
-                pruning.prune_frame(&mut frame, &link.liveness);
-            }
+            let has_loss_bursts = has_loss_bursts(now, &self.neighbors);
+            let Neighbor { pruning, link, .. } = &mut self.neighbors[link_index];
+            pruning.prune_frame(&mut frame, &link.liveness, has_loss_bursts);
             #[cfg(feature = "frame-filter")]
             let frame = self.filter_frame(frame, output);
             if output.len() >= 2 * max_length && self.manifest.parameters.protocol_level.is_test() {
                 Frame::Unknown(UnknownFrame::TEST).encode(output);
             }
-            let capacity = output.len();
             Frame::Epoch(frame).encode(output);
-            (self.neighbors[link_index].link.liveness.congestion)
-                .record_send(now, capacity - output.len());
         }
     }
 }
