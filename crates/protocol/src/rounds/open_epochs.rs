@@ -264,7 +264,7 @@ impl OpenEpochs {
         &mut self,
         now: Instant,
         link_index: usize,
-        is_link_slow: bool,
+        is_link_slow: Option<Duration>,
     ) -> Option<EpochFrame> {
         if let Some(position) =
             (self.unsent_declines.iter()).position(|(index, _)| *index == link_index)
