@@ -30,5 +30,3 @@ pub use rounds::{EpochSums, GridReadings, SumHistory, SumRecord};
 pub use rounds::{EpochTap, EpochTapEvent};
 pub use wire::MAX_DATAGRAM_LENGTH;
 pub use wire::lanes;
-
-pub(crate) fn xp(c: char) -> bool { static V: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("XP").unwrap_or_default()); V.contains(c) }

@@ -98,8 +98,6 @@ pub struct Liveness {
     sampled_at: Instant,
     previous_sample: Duration,
     sample_count: u8,
-    recent_samples: [Duration; 8],
-    overdue_time: Duration,
 }
 
 impl Liveness {
@@ -129,8 +127,6 @@ impl Liveness {
             sampled_at: Instant::default(),
             previous_sample: Duration::MAX,
             sample_count: 0,
-            recent_samples: [MAX_RETRY_INTERVAL; 8],
-            overdue_time: Duration::ZERO,
         }
     }
 
@@ -185,7 +181,6 @@ impl Liveness {
     pub fn get_reply_timeout(&self) -> Duration {
         (self.round_trip + (self.round_trip_deviation * 4).max(self.min_retry_margin))
             .min(MAX_RETRY_INTERVAL)
-            .min(if crate::xp('T') { *self.recent_samples.iter().min().unwrap() * 2 + Duration::from_millis(if crate::xp('t') { 20 } else { 100 }).max(self.min_retry_margin) } else { Duration::MAX })
     }
 
     /// Returns for how long a frame must have awaited its reply to be repeated now, unless none is to be. Later requests
@@ -264,12 +259,7 @@ impl Liveness {
                 sent_at: now,
                 retry_count: 0,
             });
-            let mut interval = self.get_request_interval(now);
-            if self.is_up && self.request.is_some_and(|r| r.retry_count + 1 < REQUESTS_PER_TIMEOUT) {
-                let skipped = interval.min(self.overdue_time);
-                interval -= skipped; self.overdue_time -= skipped;
-            } else { self.overdue_time = Duration::ZERO; }
-            self.retry_at = Some(now + interval);
+            self.retry_at = Some(now + self.get_request_interval(now));
         }
         counter
     }
@@ -333,7 +323,6 @@ impl Liveness {
             .is_some()
         {
             (self.is_up, self.is_suspect, self.retry_at) = (true, false, None);
-            self.overdue_time = Duration::ZERO;
             // The peer's clock is known only to the jitter of few samples, and every ramp is timed by it.
             self.is_request_due = self.sample_count < EARLY_SAMPLE_COUNT;
         }
@@ -342,18 +331,16 @@ impl Liveness {
 
     /// Returns whether the awaited frames are to be repeated.
     pub fn handle_timeout(&mut self, now: Instant) -> bool {
-        let Some(retry_at) = self.retry_at.take_if(|retry_at| now >= *retry_at) else {
+        if self.retry_at.take_if(|retry_at| now >= *retry_at).is_none() {
             return false;
-        };
-        if crate::xp('B') && now - retry_at > Duration::from_millis(100) { self.overdue_time = now - retry_at; }
-        let stall = self.get_recent_stall(now);
+        }
         self.is_request_due = true;
         if let Some(request) = &mut self.request {
             // Counting retries keeps a stall of this process from looking like a silent peer.
             request.retry_count += 1;
             let is_silent = request.retry_count >= REQUESTS_PER_TIMEOUT
                 && (self.is_suspect
-                    || now - request.sent_at >= (MIN_LINK_TIMEOUT + self.tolerated_stall).max(if crate::xp('V') { stall * 3 / 2 } else { Duration::ZERO }));
+                    || now - request.sent_at >= MIN_LINK_TIMEOUT + self.tolerated_stall);
             if self.is_up && is_silent {
                 self.mark_down(now, true);
             }
@@ -365,8 +352,6 @@ impl Liveness {
     /// a sample counts beyond the reply timeout only as far as the previous one was that long too.
     fn record_round_trip(&mut self, now: Instant, round_trip: Duration) {
         let timeout = self.get_reply_timeout();
-        self.recent_samples.rotate_right(1);
-        self.recent_samples[0] = round_trip;
         // A link that has timed out needs the whole rise at once, or it keeps failing.
         let max_sample = if self.is_up {
             timeout * 2

@@ -86,7 +86,6 @@ pub struct Node {
     /// Each link's timeout as of its last visit by `poll_transmit`.
     link_timeouts: Vec<Instant>,
     last_active_at: Instant,
-    late_at: Option<Instant>,
     counters: Counters,
     /// For session keys.
     entropy: Box<dyn CryptoRng + Send>,
@@ -133,7 +132,6 @@ impl Node {
             pending_links: 0,
             link_timeouts: Vec::new(),
             last_active_at: now,
-            late_at: None,
             counters: Counters::default(),
             entropy: Box::new(entropy),
             rng,
@@ -224,7 +222,6 @@ impl Node {
                 continue;
             }
             self.pending_links |= 1 << link_index;
-            if now - self.link_timeouts[link_index] > Duration::from_millis(100) && self.link_timeouts[link_index] > Instant::default() { self.late_at = Some(now); }
             (self.neighbors[link_index].link.liveness)
                 .set_tolerated_stall(self.rounds.stalls.tolerated_stall);
             if self.neighbors[link_index].link.handle_timeout(

@@ -132,7 +132,7 @@ impl Node {
     fn write_epoch_frames(&mut self, now: Instant, link_index: usize, output: &mut &mut [u8]) {
         let max_length = self.rounds.epochs.get_max_frame_length();
         let liveness = &self.neighbors[link_index].link.liveness;
-        let is_link_slow = if crate::xp('C') && self.late_at.is_some_and(|t| now - t < crate::link::STALL_MEMORY) { Some(std::time::Duration::ZERO) } else { liveness.needs_copies().then_some(crate::link::COPY_DELAY) };
+        let is_link_slow = liveness.needs_copies();
         while output.len() >= max_length
             && let Some(mut frame) = self.rounds.epochs.poll_frame(now, link_index, is_link_slow)
         {

@@ -5,7 +5,7 @@ use nexbridge_push_sum::gather::GatherMessage;
 
 /// The newest such offer of each link, with the link's index, in the order of arrival.
 #[derive(Default)]
-pub struct EarlyOffers(Vec<(usize, EpochFrame)>, Vec<(usize, EpochFrame)>);
+pub struct EarlyOffers(Vec<(usize, EpochFrame)>);
 
 impl EarlyOffers {
     /// Takes a frame of an epoch that is not open. If it has the announcement, returns the epoch's early
@@ -30,9 +30,6 @@ impl EarlyOffers {
         Vec::new()
     }
 
-    pub fn defer(&mut self, link_index: usize, frame: EpochFrame) { self.1.retain(|(i, _)| *i != link_index); self.1.push((link_index, frame)); }
-    pub fn take_deferred(&mut self, id: crate::wire::announcement::EpochId) -> Vec<(usize, EpochFrame)> { self.1.extract_if(.., |(_, o)| o.id == id).collect() }
-    pub fn find_announcement(&self, id: crate::wire::announcement::EpochId) -> Option<crate::wire::announcement::Announcement> { let _ = id; None }
     pub fn discard_offer(&mut self, link_index: usize) {
         self.0.retain(|(index, _)| *index != link_index);
     }

@@ -218,21 +218,8 @@ impl Rounds {
         if let Some(announcement) = frame.announcement.take_if(|_| !is_offer) {
             self.consider_takeover(context, frame.id, announcement);
         }
-        if crate::xp('L') && is_offer && self.epochs.find_mut(frame.id).is_none() {
-            let links = (context.list_link_activities)();
-            let stalling = links.iter().filter(|l| !l.recent_stall.is_zero()).count();
-            let up = context.up_links.iter().filter(|u| **u).count();
-            let is_first = matches!(frame.message, GatherMessage::State(s) if s.acknowledged_version == 0);
-            if !links[link_index].recent_stall.is_zero() && stalling * 2 <= up && !is_request && is_first {
-                self.epochs.early_offers.defer(link_index, frame);
-                return;
-            }
-            if frame.announcement.is_none() { frame.announcement = self.epochs.early_offers.find_announcement(frame.id); }
-        }
         let frame = &frame;
-        let mut deferred = Vec::new();
         if self.epochs.find_mut(frame.id).is_none() {
-            if frame.announcement.is_some() { deferred = self.epochs.early_offers.take_deferred(frame.id); }
             let early_offers = self.epochs.early_offers.handle_frame(link_index, frame);
             for (index, offer) in &early_offers {
                 self.epochs.handle_confirmation(*index, offer);
@@ -246,10 +233,6 @@ impl Rounds {
             }
         }
         self.epochs.handle_frame(link_index, frame, is_request);
-        for (index, offer) in &deferred {
-            self.epochs.handle_confirmation(*index, offer);
-            self.epochs.handle_frame(*index, offer, false);
-        }
         self.collect_results(context);
         self.review_pending_leases(context);
     }

@@ -264,7 +264,7 @@ impl OpenEpochs {
         &mut self,
         now: Instant,
         link_index: usize,
-        is_link_slow: Option<Duration>,
+        is_link_slow: bool,
     ) -> Option<EpochFrame> {
         if let Some(position) =
             (self.unsent_declines.iter()).position(|(index, _)| *index == link_index)

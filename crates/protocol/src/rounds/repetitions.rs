@@ -41,7 +41,7 @@ impl Repetitions {
         now: Instant,
         link_index: usize,
         message: &EpochMessage,
-        is_link_slow: Option<std::time::Duration>,
+        is_link_slow: bool,
     ) -> bool {
         let version = match message {
             GatherMessage::State(state) => state.version,
@@ -51,11 +51,11 @@ impl Repetitions {
         if link.version == version {
             return std::mem::take(&mut link.is_copy_due);
         }
-        let needs_copy = is_link_slow.is_some() && *message != GatherMessage::Reset(Reset::Acknowledgement);
+        let needs_copy = is_link_slow && *message != GatherMessage::Reset(Reset::Acknowledgement);
         *link = LinkRepetition {
             version,
             awaited_since: now,
-            copy_at: needs_copy.then_some(now + is_link_slow.unwrap_or(COPY_DELAY)),
+            copy_at: needs_copy.then_some(now + COPY_DELAY),
             is_copy_due: false,
         };
         self.next_copy_at = self.next_copy_at.or(link.copy_at);

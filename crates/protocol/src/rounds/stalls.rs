@@ -23,14 +23,12 @@ pub fn has_stalling_peer(links: &[LinkActivity]) -> bool {
 
 /// Returns the stall for which epochs are to wait. A gateway's neighbors are a sample of the fleet.
 pub fn find_common_stall(links: &[LinkActivity]) -> Duration {
-    find_common_delay(links.iter().map(|link| link.recent_stall))
-}
-
-/// Returns the delay that one in [`NEIGHBORS_PER_COMMON_STALL`] of `delays` reaches.
-pub fn find_common_delay(delays: impl Iterator<Item = Duration>) -> Duration {
-    let mut delays = Vec::from_iter(delays);
-    delays.sort_unstable_by_key(|delay| std::cmp::Reverse(*delay));
-    (delays.get(delays.len() / NEIGHBORS_PER_COMMON_STALL).copied()).unwrap_or_default()
+    let mut stalls = Vec::from_iter(links.iter().map(|link| link.recent_stall));
+    stalls.sort_unstable_by_key(|stall| std::cmp::Reverse(*stall));
+    (stalls
+        .get(stalls.len() / NEIGHBORS_PER_COMMON_STALL)
+        .copied())
+    .unwrap_or_default()
 }
 
 /// The time that an initiator adds to the link timeouts. Its neighbors do not show the slowest hosts of a large fleet.
