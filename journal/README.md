@@ -17,6 +17,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Failure detection, and behavior on overloaded hosts](overload-and-failure-detection.md)
 - [Hosts that stall](slow-hosts.md)
 - [Epochs on mobile links](mobile-links.md)
+- [Links on real networks: congestion, MTU, dead hosts and addresses](real-links.md)
 - [Switching from one result to the next](switching-offers.md)
 - [The balancing law](balancing-law.md)
 - [A cap on circulating power](circulation-cap.md)

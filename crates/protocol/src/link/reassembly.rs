@@ -32,7 +32,7 @@ impl Reassembly {
             });
         let fragments = &mut datagram.fragments;
         let length: usize = fragments.iter().flatten().map(Vec::len).sum();
-        if fragments.len() != fragment.count.into()
+        if fragments.len() != usize::from(fragment.count)
             || LinkHeader::LENGTH + length + fragment.bytes.len() > MAX_PLAINTEXT_LENGTH
         {
             return Err(DatagramError::Malformed);
