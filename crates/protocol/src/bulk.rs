@@ -114,7 +114,7 @@ fn build_link(
     let mut link = Link::new(now, identity, assign_address(peer), rng);
     link.extend_replay_window();
     if let Some(margin) = profile.min_retry_margin {
-        link.liveness.min_retry_margin = margin;
+        link.liveness.round_trip.min_retry_margin = margin;
     }
     link
 }

@@ -60,3 +60,22 @@ fn reset_after_the_last_report_leaves_the_link_among_the_summed_ones() {
     assert_eq!(child.get_counted_links(), 0);
     assert_eq!(child.get_summed_links(), 1);
 }
+
+#[test]
+fn overdue_offer_resets_its_link_only_once_two_others_mask_the_input() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let links = LinkSets {
+        link_count: 3,
+        ..build_link_sets(0b111, 0)
+    };
+    let mut gather = Gather::<1>::new(&[1], links, false, &mut rng);
+    for (link_index, expected_links) in [(0, 0b111), (1, 0b011)] {
+        let mut peer = Gather::<1>::new(&[1], build_link_sets(1, 0), true, &mut rng);
+        gather.handle_message(link_index, &peer.poll_message(0).unwrap());
+        (0..3)
+            .filter(|index| *index != 1)
+            .for_each(|index| gather.handle_overdue_offer(index));
+        assert_eq!(gather.get_counted_links(), expected_links);
+    }
+    assert!(gather.has_reported());
+}

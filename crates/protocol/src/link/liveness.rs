@@ -1,25 +1,18 @@
-//! Round-trip estimation, the retransmission timer and failure detection for one link.
+//! The retransmission timer and failure detection for one link.
 //!
 //! There are no heartbeats. When an expected frame is overdue, the node repeats its own as a
 //! request, and the link is down once no datagram has acknowledged a request for a whole timeout.
 //! An acknowledgement proves both directions, so a one-way link is down at both ends.
 
 use super::congestion::Congestion;
+use super::round_trip::RoundTrip;
 use crate::context::LinkActivity;
 use crate::wire::datagram::Acknowledgement;
 use nexbridge_types::battery::REVERT_TIMEOUT;
 use nexbridge_types::{Instant, NodeId};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(60);
-/// Within this many samples, a much shorter one shows that a stall at the start had inflated the estimate.
-const EARLY_SAMPLE_COUNT: u8 = 8;
-/// Two samples in a row below the estimate by this factor replace it. Jitter does not explain them.
-const RECOVERY_DIVISOR: u32 = 4;
-/// The least round trip rises by this much per sample, so that it follows a longer path within about a minute.
-const LEAST_ROUND_TRIP_RISE: Duration = Duration::from_millis(1);
-const MIN_RETRY_MARGIN: Duration = Duration::from_millis(20);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// At 2% loss each way, five requests all fail with probability 1e-7. A false verdict only takes the
 /// link out of one epoch.
 const REQUESTS_PER_TIMEOUT: u32 = 5;
@@ -33,6 +26,8 @@ pub const COPY_DELAY: Duration = Duration::from_millis(40);
 /// From the first request. A busy host stalls for a few hundred ms, and a shorter timeout leaves its
 /// sites out of results. See journal/gather-repair.md.
 pub const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(350);
+/// A timer that expires this late shows a stall of this process.
+const MIN_OWN_STALL: Duration = Duration::from_millis(100);
 /// For this long after a stall, a peer is expected to have more.
 pub const STALL_MEMORY: Duration = Duration::from_secs(10);
 /// A down link is probed at most this far apart, which bounds the time to notice that a partition has healed.
@@ -63,8 +58,7 @@ pub enum Wait {
 }
 
 pub struct Liveness {
-    /// The least excess of the reply timeout over the round trip.
-    pub min_retry_margin: Duration,
+    pub round_trip: RoundTrip,
     pub congestion: Congestion,
     is_up: bool,
     /// When the link last went down.
@@ -90,20 +84,14 @@ pub struct Liveness {
     is_request_due: bool,
     retry_at: Option<Instant>,
     is_timer_restarted: bool,
-    round_trip: Duration,
-    round_trip_deviation: Duration,
-    /// The part of the round trip that no queue causes. Zero before the first sample.
-    least_round_trip: Duration,
-    /// Only a datagram that was sent at this time or later gives the next round-trip sample.
-    sampled_at: Instant,
-    previous_sample: Duration,
-    sample_count: u8,
+    /// The time by which a stall of this process has delayed the requests, until they have caught up.
+    request_delay: Duration,
 }
 
 impl Liveness {
     pub fn new(now: Instant) -> Self {
         Self {
-            min_retry_margin: MIN_RETRY_MARGIN,
+            round_trip: RoundTrip::default(),
             congestion: Congestion::default(),
             is_up: false,
             down_at: now,
@@ -121,12 +109,7 @@ impl Liveness {
             is_request_due: true,
             retry_at: None,
             is_timer_restarted: false,
-            round_trip: INITIAL_ROUND_TRIP,
-            least_round_trip: Duration::ZERO,
-            round_trip_deviation: INITIAL_ROUND_TRIP / 4,
-            sampled_at: Instant::default(),
-            previous_sample: Duration::MAX,
-            sample_count: 0,
+            request_delay: Duration::ZERO,
         }
     }
 
@@ -139,11 +122,11 @@ impl Liveness {
     }
 
     pub fn get_round_trip(&self) -> Duration {
-        self.round_trip
+        self.round_trip.mean
     }
 
     pub fn needs_copies(&self) -> bool {
-        self.is_up && needs_copies(self.least_round_trip)
+        self.is_up && needs_copies(self.round_trip.least)
     }
 
     pub fn get_activity(&self, now: Instant, peer: NodeId) -> LinkActivity {
@@ -152,8 +135,8 @@ impl Liveness {
             peer,
             heard_until: self.heard_until,
             unanswered_since: request.map(|request| request.sent_at),
-            round_trip: self.round_trip,
-            least_round_trip: self.least_round_trip,
+            round_trip: self.round_trip.mean,
+            least_round_trip: self.round_trip.least,
             recent_stall: self.get_recent_stall(now),
         }
     }
@@ -166,27 +149,51 @@ impl Liveness {
         self.tolerated_stall = stall;
     }
 
-    /// Takes the next datagram of the peer's sequence, before its acknowledgement. If that ends a silence, the peer has
+    /// Takes the reply to `request` that directly follows the peer's previous datagram. If that ends a silence, the peer has
     /// sent nothing meanwhile, so its host and not the link was the cause. After a longer one, its inverter has reverted.
-    pub fn record_stall(&mut self, now: Instant) {
-        let silence = (self.request)
-            .filter(|request| request.retry_count >= REQUESTS_PER_TIMEOUT)
-            .map(|request| now - request.sent_at);
-        if let Some(silence) = silence.filter(|silence| *silence < REVERT_TIMEOUT) {
-            (self.stall, self.stalled_at) = (self.get_recent_stall(now).max(silence), now);
+    fn record_stall(&mut self, now: Instant, request: Request) {
+        let (silence, recent_stall) = (now - request.sent_at, self.get_recent_stall(now));
+        // The requests to a peer that is known to stall are further apart.
+        let min_retry_count = if recent_stall.is_zero() {
+            REQUESTS_PER_TIMEOUT
+        } else {
+            1
+        };
+        if request.retry_count >= min_retry_count
+            && silence < REVERT_TIMEOUT
+            && self.acknowledged_at <= request.sent_at + self.round_trip.mean
+        {
+            (self.stall, self.stalled_at) = (recent_stall.max(silence), now);
         }
+    }
+
+    /// Returns for how long the link waits for a peer that has stalled recently, or else zero.
+    fn get_stall_timeout(&self, now: Instant) -> Duration {
+        (self.get_recent_stall(now) * 3 / 2).min(REVERT_TIMEOUT)
+    }
+
+    pub fn has_stalling_peer(&self, now: Instant) -> bool {
+        !self.get_recent_stall(now).is_zero()
     }
 
     /// The time within which a reply is expected.
     pub fn get_reply_timeout(&self) -> Duration {
-        (self.round_trip + (self.round_trip_deviation * 4).max(self.min_retry_margin))
-            .min(MAX_RETRY_INTERVAL)
+        self.round_trip.get_reply_timeout()
+    }
+
+    /// Returns the send times of the datagrams whose replies are overdue on a slow link. Returns `None` if the peer
+    /// may be stalled or behind a queue.
+    pub fn find_overdue_period(&self, now: Instant) -> Option<RangeInclusive<Instant>> {
+        let is_delayed = self.has_stalling_peer(now) || self.congestion.is_standing();
+        (self.needs_copies() && !is_delayed).then(|| {
+            Instant(self.heard_until.0 + 1)..=now - self.get_reply_timeout() - self.tolerated_stall
+        })
     }
 
     /// Returns for how long a frame must have awaited its reply to be repeated now, unless none is to be. Later requests
     /// only test the peer, because their frames would add to a queue that may be the cause of the silence.
     pub fn find_repetition_age(&self) -> Option<Duration> {
-        let retry_count = self.request.map_or(0, |request| request.retry_count);
+        let retry_count = self.get_retry_count();
         match self.congestion.get_round_trip() {
             Some(round_trip) => (retry_count == 0).then_some(round_trip * 3 / 2),
             None => (retry_count < REPETITION_COUNT || !self.is_up).then_some(Duration::ZERO),
@@ -217,6 +224,10 @@ impl Liveness {
     /// Whether the latest timeout was that of the last request before a verdict is possible.
     pub fn has_become_silent(&self) -> bool {
         (self.request).is_some_and(|request| request.retry_count == REQUESTS_PER_TIMEOUT)
+    }
+
+    fn get_retry_count(&self) -> u32 {
+        self.request.map_or(0, |request| request.retry_count)
     }
 
     fn mark_down(&mut self, now: Instant, has_timed_out: bool) {
@@ -259,7 +270,14 @@ impl Liveness {
                 sent_at: now,
                 retry_count: 0,
             });
-            self.retry_at = Some(now + self.get_request_interval(now));
+            let mut interval = self.get_request_interval(now);
+            // Otherwise each request of a starved host would wait for one of its stalls.
+            if self.is_up && self.get_retry_count() + 1 < REQUESTS_PER_TIMEOUT {
+                let skipped_time = interval.min(self.request_delay);
+                self.request_delay -= skipped_time;
+                interval -= skipped_time;
+            }
+            self.retry_at = Some(now + interval);
         }
         counter
     }
@@ -290,15 +308,21 @@ impl Liveness {
         }
     }
 
-    /// Returns the round trip of the acknowledged datagram, if it is known.
+    /// Returns the round trip of the acknowledged datagram, if it is known. `is_consecutive` is whether no datagram of the
+    /// peer is missing before this one.
     pub fn handle_acknowledgement(
         &mut self,
         now: Instant,
         acknowledgement: Acknowledgement,
+        is_consecutive: bool,
     ) -> Option<Duration> {
         let newest = self.next_counter.checked_sub(1)?;
         let lag = u64::from((newest as u16).wrapping_sub(acknowledgement.counter));
         let counter = newest.checked_sub(lag)?;
+        let request = self.request.take_if(|request| counter >= request.counter);
+        if let Some(request) = request.filter(|_| is_consecutive) {
+            self.record_stall(now, request);
+        }
         self.acknowledged_at = now;
         let sent_at = self.send_times[(counter % SEND_HISTORY_LENGTH) as usize];
         if lag < SEND_HISTORY_LENGTH {
@@ -307,40 +331,41 @@ impl Liveness {
         let round_trip = (acknowledgement.get_exact_delay())
             .filter(|_| lag < SEND_HISTORY_LENGTH)
             .map(|delay| (now - sent_at).saturating_sub(delay));
-        if let Some(round_trip) = round_trip.filter(|_| self.sample_count > 0) {
-            (self.congestion).record_round_trip(now, round_trip, self.least_round_trip);
+        if let Some(sample) = round_trip {
+            let has_sample = self.round_trip.has_sample();
+            if has_sample {
+                (self.congestion).record_round_trip(now, sample, self.round_trip.least);
+            }
+            // A reply that comes after the verdict is the only sign that the timeout has become too short.
+            if self.is_up || self.has_timed_out || !has_sample {
+                self.round_trip.add_sample(now, sent_at, sample, self.is_up);
+            }
         }
-        // A reply that comes after the verdict is the only sign that the timeout has become too short.
-        if let Some(round_trip) = round_trip.filter(|_| {
-            (self.is_up || self.has_timed_out || self.sample_count == 0)
-                && sent_at >= self.sampled_at
-        }) {
-            self.record_round_trip(now, round_trip);
-        }
-        if self
-            .request
-            .take_if(|request| counter >= request.counter)
-            .is_some()
-        {
+        if request.is_some() {
             (self.is_up, self.is_suspect, self.retry_at) = (true, false, None);
+            self.request_delay = Duration::ZERO;
             // The peer's clock is known only to the jitter of few samples, and every ramp is timed by it.
-            self.is_request_due = self.sample_count < EARLY_SAMPLE_COUNT;
+            self.is_request_due = self.round_trip.has_few_samples();
         }
         round_trip
     }
 
     /// Returns whether the awaited frames are to be repeated.
     pub fn handle_timeout(&mut self, now: Instant) -> bool {
-        if self.retry_at.take_if(|retry_at| now >= *retry_at).is_none() {
+        let Some(retry_at) = self.retry_at.take_if(|retry_at| now >= *retry_at) else {
             return false;
+        };
+        if now - retry_at > MIN_OWN_STALL {
+            self.request_delay = now - retry_at;
         }
+        let min_timeout =
+            (MIN_LINK_TIMEOUT + self.tolerated_stall).max(self.get_stall_timeout(now));
         self.is_request_due = true;
         if let Some(request) = &mut self.request {
             // Counting retries keeps a stall of this process from looking like a silent peer.
             request.retry_count += 1;
             let is_silent = request.retry_count >= REQUESTS_PER_TIMEOUT
-                && (self.is_suspect
-                    || now - request.sent_at >= MIN_LINK_TIMEOUT + self.tolerated_stall);
+                && (self.is_suspect || now - request.sent_at >= min_timeout);
             if self.is_up && is_silent {
                 self.mark_down(now, true);
             }
@@ -348,45 +373,10 @@ impl Liveness {
         true
     }
 
-    /// A stall of either process delays every datagram in flight, but yields only one sample, and
-    /// a sample counts beyond the reply timeout only as far as the previous one was that long too.
-    fn record_round_trip(&mut self, now: Instant, round_trip: Duration) {
-        let timeout = self.get_reply_timeout();
-        // A link that has timed out needs the whole rise at once, or it keeps failing.
-        let max_sample = if self.is_up {
-            timeout * 2
-        } else {
-            Duration::MAX
-        };
-        let sample = round_trip.min(self.previous_sample.clamp(timeout, max_sample));
-        // A congestion that has ended must not prolong the timeout, for which every epoch would wait.
-        let longer_sample = round_trip.max(self.previous_sample);
-        if longer_sample < self.round_trip / RECOVERY_DIVISOR {
-            (self.round_trip, self.round_trip_deviation) = (longer_sample, longer_sample / 2);
-        }
-        (self.sampled_at, self.previous_sample) = (now, round_trip);
-        self.least_round_trip = match self.sample_count {
-            0 => round_trip,
-            _ => round_trip.min(self.least_round_trip + LEAST_ROUND_TRIP_RISE),
-        };
-        let is_restart = self.sample_count == 0
-            || (self.sample_count < EARLY_SAMPLE_COUNT && round_trip < self.round_trip / 2);
-        self.sample_count = self.sample_count.saturating_add(1);
-        if is_restart {
-            self.round_trip = round_trip;
-            self.round_trip_deviation = round_trip / 8;
-            return;
-        }
-        // The smoothing gains are those of RFC 6298.
-        self.round_trip_deviation =
-            (self.round_trip_deviation * 3 + self.round_trip.abs_diff(sample)) / 4;
-        self.round_trip = (self.round_trip * 7 + sample) / 8;
-    }
-
     /// The time from a request to the next one, or to the verdict.
     fn get_request_interval(&self, now: Instant) -> Duration {
         let timeout = self.get_reply_timeout();
-        let retry_count = self.request.map_or(0, |request| request.retry_count);
+        let retry_count = self.get_retry_count();
         if !self.is_up {
             // Most outages are short bursts, so the first probes are the closest.
             ((now - self.down_at) / 4)
@@ -396,7 +386,9 @@ impl Liveness {
         } else if retry_count + 1 >= REQUESTS_PER_TIMEOUT {
             timeout
         } else if !self.needs_copies() {
-            timeout / OVERLAPPING_REQUEST_COUNT
+            // Each request adds to the load of a starved host.
+            (timeout / OVERLAPPING_REQUEST_COUNT)
+                .max(self.get_stall_timeout(now) / REQUESTS_PER_TIMEOUT)
         } else if retry_count == 0 && now - self.acknowledged_at < timeout {
             // The peer is running, so one request probably repairs the loss.
             timeout

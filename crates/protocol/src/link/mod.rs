@@ -7,6 +7,7 @@ mod path_mtu;
 mod peer_clock;
 mod reassembly;
 mod replay;
+mod round_trip;
 mod sealed;
 mod stream;
 mod window;
@@ -46,6 +47,8 @@ const REKEY_INTERVAL: Duration = Duration::from_secs(3600);
 const MIN_BURST_LENGTH: u64 = 4;
 /// For this long after a burst of loss, a link is expected to have more.
 const LOSS_BURST_MEMORY: Duration = Duration::from_secs(60);
+/// Within this time after a stall, each link has had another datagram.
+const MAX_OVERFLOW_DELAY: Duration = Duration::from_secs(1);
 /// After this many processes of the peer, the link starts again instead of remembering another.
 const MAX_FORMER_INCARNATION_COUNT: usize = 64;
 
@@ -89,6 +92,8 @@ pub struct Link {
     window: ReplayWindow,
     highest_received_at: Instant,
     loss_bursts_expected_until: Instant,
+    /// Until then, missing datagrams may have overflowed this node's socket.
+    overflow_until: Instant,
     is_reply_due: bool,
     has_peer_restarted: bool,
     /// The peer's incarnations whose streams this node has discarded.
@@ -120,6 +125,7 @@ impl Link {
             window: ReplayWindow::default(),
             highest_received_at: now,
             loss_bursts_expected_until: now,
+            overflow_until: now,
             is_reply_due: false,
             has_peer_restarted: false,
             former_incarnations: Vec::new(),
@@ -160,6 +166,11 @@ impl Link {
 
     pub fn has_loss_bursts(&self, now: Instant) -> bool {
         now < self.loss_bursts_expected_until
+    }
+
+    /// Takes a stall of this process, during which its socket may have overflowed. That is no fault of the link.
+    pub fn handle_own_stall(&mut self, now: Instant) {
+        self.overflow_until = now + MAX_OVERFLOW_DELAY;
     }
 
     /// Returns the time that a datagram which arrives `now` has spent in the network and in queues.
@@ -307,9 +318,6 @@ impl Link {
         if self.window.get_highest() == Some(counter) {
             (self.address, self.highest_received_at) = (Some(source), now);
         }
-        if is_consecutive {
-            self.liveness.record_stall(now);
-        }
         if !self.liveness.is_up() {
             self.path_mtu.handle_outage();
         }
@@ -321,16 +329,20 @@ impl Link {
                 self.peer.id
             );
         }
-        let round_trip = (header.acknowledgement)
-            .and_then(|acknowledgement| self.liveness.handle_acknowledgement(now, acknowledgement));
+        let round_trip = (header.acknowledgement).and_then(|acknowledgement| {
+            self.liveness
+                .handle_acknowledgement(now, acknowledgement, is_consecutive)
+        });
         self.peer_clock
             .handle_datagram(now, header.sent_at, round_trip);
         // A timeout alone proves no loss. An overloaded host would cause them, and then more traffic.
         let is_one_way = self.liveness.is_probing() && self.liveness.has_recent_timeout(now);
         // Jitter also leaves gaps, by reordering a batch of datagrams. Only a loss makes an end repeat them.
         let is_burst = missing_count >= MIN_BURST_LENGTH
+            && now >= self.overflow_until
             && (header.is_request || self.liveness.has_recent_timeout(now));
-        if was_working && (is_burst || is_one_way) {
+        // A stalled peer loses what overflows its socket, and the traffic for bursts would starve it further.
+        if was_working && (is_burst || is_one_way) && !self.liveness.has_stalling_peer(now) {
             self.loss_bursts_expected_until = now + LOSS_BURST_MEMORY;
         }
         if !self.liveness.is_probing() {

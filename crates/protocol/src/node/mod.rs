@@ -234,6 +234,7 @@ impl Node {
                 {
                     self.handle_silent_link(now, link_index);
                 }
+                self.reset_overdue_link(now, link_index);
                 self.update_link_state(now, link_index);
                 // While the link is down, a gather may have come to need it, or the failure may have lasted.
                 if !self.up_links[link_index] {
@@ -285,6 +286,11 @@ impl Node {
         }
         let delay = now - last_active_at.max(self.poll_timeout());
         self.rounds.stalls.handle_delay(now, delay);
+        // The battery's timers depend on the charge level, and what the links send must not.
+        let link_timeout = self.link_timeouts.iter().min().copied().unwrap_or(now);
+        if now - last_active_at.max(link_timeout) > MIN_LINK_TIMEOUT {
+            (self.neighbors.iter_mut()).for_each(|neighbor| neighbor.link.handle_own_stall(now));
+        }
         if delay > PAUSE_THRESHOLD {
             self.counters.pauses += 1;
             self.rounds.handle_pause(now, &self.manifest.parameters);
@@ -346,6 +352,19 @@ impl Node {
         self.run_rounds(now, |rounds, context| {
             rounds.handle_link_failure(context, link_index)
         });
+    }
+
+    /// During a series of losses, the epochs do not wait for the verdict on a slow link.
+    fn reset_overdue_link(&mut self, now: Instant, link_index: usize) {
+        if let Some(start) = self.rounds.loss_series.find_start(now)
+            && let Some(period) =
+                (self.neighbors[link_index].link.liveness).find_overdue_period(now)
+        {
+            let period = start.max(*period.start())..=*period.end();
+            self.run_rounds(now, |rounds, context| {
+                rounds.handle_overdue_offers(context, link_index, period)
+            });
+        }
     }
 
     fn handle_new_setpoint(&mut self, now: Instant) {

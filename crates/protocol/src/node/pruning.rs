@@ -37,13 +37,9 @@ impl AnnouncementPruning {
         self.joined_sequence = frame.id.sequence;
     }
 
-    /// Removes the announcement from an outgoing `frame`, unless the peer may need it.
-    pub fn prune_frame(
-        &mut self,
-        frame: &mut EpochFrame,
-        liveness: &Liveness,
-        has_loss_bursts: bool,
-    ) {
+    /// Removes the announcement from an outgoing `frame`, unless the peer may need it. While the epoch `is_flooded`,
+    /// every peer does that is not behind a queue.
+    pub fn prune_frame(&mut self, frame: &mut EpochFrame, liveness: &Liveness, is_flooded: bool) {
         // A request is a retransmission, and a peer declines one for an epoch that it does not know.
         let is_request = liveness.is_request_due() || !liveness.is_up();
         let Some(announcement) = frame.announcement.as_ref().filter(|_| !is_request) else {
@@ -62,7 +58,7 @@ impl AnnouncementPruning {
         let is_omitted = if liveness.congestion.is_standing() {
             is_redundant(self.joined_sequence, CONGESTED_EAGER_EPOCH_COUNT)
         } else {
-            is_redundant(frame.id.sequence, EAGER_EPOCH_COUNT) && !is_late && !has_loss_bursts
+            is_redundant(frame.id.sequence, EAGER_EPOCH_COUNT) && !is_late && !is_flooded
         };
         if is_omitted {
             frame.announcement = None;

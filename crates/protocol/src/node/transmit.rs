@@ -136,9 +136,10 @@ impl Node {
         while output.len() >= max_length
             && let Some(mut frame) = self.rounds.epochs.poll_frame(now, link_index, is_link_slow)
         {
-            let has_loss_bursts = has_loss_bursts(now, &self.neighbors);
+            let is_flooded = has_loss_bursts(now, &self.neighbors)
+                || is_link_slow && self.rounds.loss_series.find_start(now).is_some();
             let Neighbor { pruning, link, .. } = &mut self.neighbors[link_index];
-            pruning.prune_frame(&mut frame, &link.liveness, has_loss_bursts);
+            pruning.prune_frame(&mut frame, &link.liveness, is_flooded);
             #[cfg(feature = "frame-filter")]
             let frame = self.filter_frame(frame, output);
             if output.len() >= 2 * max_length && self.manifest.parameters.protocol_level.is_test() {

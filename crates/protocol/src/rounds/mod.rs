@@ -14,6 +14,7 @@ mod latency;
 mod lateness;
 mod leases;
 mod loss;
+mod loss_series;
 mod losses;
 mod metering;
 mod open_epoch;
@@ -43,6 +44,7 @@ use election::{Election, Priority};
 use issuer::Issuer;
 use lateness::{Arrival, LatenessDetector};
 use leases::{HeardLease, PendingLease};
+use loss_series::LossSeries;
 use nexbridge_dispatch::{Controller, Offer, OfferRequest};
 use nexbridge_push_sum::gather::GatherMessage;
 use nexbridge_types::battery::RevertWindow;
@@ -56,6 +58,7 @@ use repetitions::Repetitions;
 use silences::Silences;
 use stalls::{OwnStalls, TimeoutExtension};
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use terms::{Participation, TermHistory};
 
 /// What a simulator needs in order to recompute every result from the inputs. Two initiators may draw the same
@@ -94,6 +97,7 @@ pub struct Rounds {
     pub stalls: OwnStalls,
     pub zones: crate::zones::ZoneAnnouncer,
     pub silences: Silences,
+    pub loss_series: LossSeries,
     id: NodeId,
     /// Signs a gateway's announcements and conversions. `None` at a site.
     pub secret: Option<SecretKey>,
@@ -141,6 +145,7 @@ impl Rounds {
             stalls: OwnStalls::default(),
             zones: Default::default(),
             silences: Silences::default(),
+            loss_series: LossSeries::default(),
             secret: id.is_gateway().then(|| secret.clone()),
             gateway_terms: TermHistory::new(now),
             site_terms: TermHistory::new(now),
@@ -240,6 +245,17 @@ impl Rounds {
     pub fn handle_link_failure(&mut self, context: &mut Context, link_index: usize) {
         self.epochs
             .handle_link_failure(link_index, (context.get_link_sets)());
+        self.collect_results(context);
+    }
+
+    /// Takes a link whose peer has not answered the datagrams that were sent in `period`.
+    pub fn handle_overdue_offers(
+        &mut self,
+        context: &mut Context,
+        link_index: usize,
+        period: RangeInclusive<Instant>,
+    ) {
+        self.epochs.handle_overdue_offers(link_index, period);
         self.collect_results(context);
     }
 
@@ -374,6 +390,7 @@ impl Rounds {
         let timing = statement.get_timing(parameters);
         if id.rank.is_gateway_term() {
             self.plan_probes(context, statement, started_at);
+            self.loss_series.handle_statement(now, statement);
             self.stalls.tolerated_stall = statement.tolerated_stall.into();
             self.stalls.is_stall_common = statement.is_stall_common;
             if statement.suspects_loss {

@@ -9,6 +9,7 @@ use crate::wire::lanes::EpochSum;
 use nexbridge_push_sum::gather::{Expectation, GatherMessage, LinkSets, Reset};
 use nexbridge_types::{Instant, NodeId};
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -183,18 +184,27 @@ impl OpenEpochs {
 
     pub fn handle_link_failure(&mut self, link_index: usize, links: LinkSets) {
         self.early_offers.discard_offer(link_index);
-        for index in 0..self.epochs.len() {
-            let OpenEpoch {
-                engine,
-                is_detached,
-                ..
-            } = &mut self.epochs[index];
-            if *is_detached {
-                continue;
+        self.step_attached(|epoch| epoch.engine.handle_link_failure(link_index, links));
+    }
+
+    /// Applies to the epochs whose offers on the link were sent in `period`.
+    pub fn handle_overdue_offers(&mut self, link_index: usize, period: RangeInclusive<Instant>) {
+        self.step_attached(|epoch| {
+            let sent_at = epoch.repetitions.get_awaited_time(link_index);
+            if sent_at.is_some_and(|time| period.contains(&time)) {
+                epoch.engine.handle_overdue_offer(link_index);
             }
-            let previous_sum = engine.get_sum();
-            engine.handle_link_failure(link_index, links);
-            self.handle_step(index, previous_sum);
+        });
+    }
+
+    fn step_attached(&mut self, step: impl Fn(&mut OpenEpoch)) {
+        for index in 0..self.epochs.len() {
+            let epoch = &mut self.epochs[index];
+            if !epoch.is_detached {
+                let previous_sum = epoch.engine.get_sum();
+                step(epoch);
+                self.handle_step(index, previous_sum);
+            }
         }
     }
 

@@ -13,4 +13,5 @@ mod pruning;
 mod ratio;
 mod rounds;
 mod setpoints;
+mod stragglers;
 mod streams;

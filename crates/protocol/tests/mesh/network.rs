@@ -215,6 +215,21 @@ impl Network {
         network
     }
 
+    /// Starts one gateway and sites with 6 links each, and gives them a setpoint.
+    pub fn start_dense(site_count: u32, link_delay_ms: u64) -> Self {
+        let mut manifest = build_ring_manifest(site_count, 1);
+        for (id, distance) in (0..site_count).flat_map(|id| [(id, 2), (id, 3)]) {
+            let other = (id + distance) % site_count;
+            (manifest.links).push((NodeId(id.min(other)), NodeId(id.max(other))));
+        }
+        let mut network = Self::start(manifest);
+        network.link_delay = Duration::from_millis(link_delay_ms);
+        let setpoint = network.build_setpoint(1, 1_000_000, 600_000);
+        network.submit_setpoint(site_count as usize, setpoint);
+        network.run_for(5.0);
+        network
+    }
+
     pub fn start_host(&mut self, index: usize) -> Host {
         self.start_count += 1;
         let manifest = self.manifest.build_node_manifests().swap_remove(index);

@@ -1,6 +1,6 @@
 //! Paths that drop long datagrams or have a low rate.
 
-use crate::network::{Network, build_ring_manifest};
+use crate::network::Network;
 use nexbridge_types::{NodeId, ServiceOutput};
 use std::time::Duration;
 
@@ -8,20 +8,6 @@ const SITE_COUNT: u32 = 10;
 /// The site whose path a test changes, and one of its neighbors.
 const SITE: usize = 5;
 const NEIGHBOR: usize = 6;
-
-/// Each site has 6 links to other sites.
-fn start_network() -> Network {
-    let mut manifest = build_ring_manifest(SITE_COUNT, 1);
-    for (id, distance) in (0..SITE_COUNT).flat_map(|id| [(id, 2), (id, 3)]) {
-        let other = (id + distance) % SITE_COUNT;
-        (manifest.links).push((NodeId(id.min(other)), NodeId(id.max(other))));
-    }
-    let mut network = Network::start(manifest);
-    let setpoint = network.build_setpoint(1, 1_000_000, 600_000);
-    network.submit_setpoint(SITE_COUNT as usize, setpoint);
-    network.run_for(5.0);
-    network
-}
 
 fn send_reliable(network: &mut Network, sender: usize, recipient: usize, payload: Vec<u8>) {
     let peer = NodeId(recipient as u32);
@@ -38,7 +24,7 @@ fn messages_cross_a_path_that_silently_drops_long_datagrams() {
         (548, Some(528)),
     ];
     for (path_length, expected_length) in cases {
-        let mut network = start_network();
+        let mut network = Network::start_dense(SITE_COUNT, 20);
         network.machines[SITE].max_datagram_length = Some(path_length);
         let payload = Vec::from_iter((0..50_000).map(|index| (index % 251) as u8));
         let sent_before = network.hosts[SITE].node.get_counters().bytes_sent;
@@ -68,7 +54,7 @@ fn messages_cross_a_path_that_silently_drops_long_datagrams() {
 fn throttled_site_drains_its_queues_and_stays_in_service() {
     const NEIGHBORS: [usize; 6] = [2, 3, 4, 6, 7, 8];
     for (rate_bit_s, message_length) in [(64_000, 0), (64_000, 3_000), (80_000, 20_000)] {
-        let mut network = start_network();
+        let mut network = Network::start_dense(SITE_COUNT, 20);
         network.machines[SITE].rate_bit_s = Some(rate_bit_s);
         for neighbor in NEIGHBORS {
             send_reliable(&mut network, SITE, neighbor, vec![0; message_length]);

@@ -139,6 +139,15 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         self.advance();
     }
 
+    /// Resets a link that is still up but lacks the peer's offer, if two others have theirs and so mask the input.
+    pub fn handle_overdue_offer(&mut self, link_index: usize) {
+        let offered_links = self.select_links(|link| link.get_peer().is_some());
+        if offered_links >> link_index & 1 == 0 && offered_links.count_ones() >= 2 {
+            self.links[link_index].reset(Reset::Link);
+            self.advance();
+        }
+    }
+
     /// Makes [`Self::poll_message`] return the link's state again, for a retransmission or a reply.
     pub fn repeat_message(&mut self, link_index: usize) {
         self.links[link_index].is_unsent = true;

@@ -1,0 +1,73 @@
+//! How long epochs wait for sites that stall or have died.
+
+use crate::network::Network;
+use nexbridge_protocol::Direction;
+use nexbridge_protocol::wire::datagram::LinkHeader;
+use nexbridge_protocol::wire::frame::Frame;
+use nexbridge_push_sum::gather::GatherMessage;
+use nexbridge_types::NodeId;
+use std::sync::mpsc::channel;
+use std::time::Duration;
+
+const SITE_COUNT: u32 = 12;
+const GATEWAY: usize = SITE_COUNT as usize;
+const STALLING_SITE: usize = 6;
+
+/// Runs one stall of `duration_s` and the 20 ms after it, and returns the number of sites in the gateway's lease.
+fn run_stall(network: &mut Network, duration_s: f64) -> u32 {
+    network.hosts[STALLING_SITE].is_paused = true;
+    network.run_for(duration_s);
+    network.hosts[STALLING_SITE].is_paused = false;
+    network.run_for(0.02);
+    network.get_site_count(GATEWAY).unwrap()
+}
+
+#[test]
+fn starved_site_stays_counted_and_soon_reports_without_a_dead_neighbor() {
+    let mut network = Network::start_dense(SITE_COUNT, 20);
+    let durations_s = [0.65, 0.3, 0.55, 0.15, 0.7, 0.45];
+    for duration_s in durations_s.repeat(3) {
+        run_stall(&mut network, duration_s);
+    }
+    for duration_s in durations_s.repeat(10) {
+        assert_eq!(run_stall(&mut network, duration_s), SITE_COUNT);
+    }
+    network.hosts[STALLING_SITE + 1].is_paused = true;
+    let site_counts = durations_s.map(|duration_s| run_stall(&mut network, duration_s));
+    assert_eq!(site_counts.last(), Some(&(SITE_COUNT - 1)));
+}
+
+/// Stops `site`, and returns the time from site 6's first unanswered offer to its reset of that link.
+fn measure_reset_delay(network: &mut Network, site: usize) -> Duration {
+    let (sender, receiver) = channel();
+    (network.hosts[6].node).set_plaintext_tap(Box::new(move |now, peer, direction, plaintext| {
+        let mut frames = &plaintext[LinkHeader::LENGTH..];
+        while peer == NodeId(site as u32) && direction == Direction::Sent && !frames.is_empty() {
+            if let Ok(Frame::Epoch(frame)) = Frame::decode(&mut frames) {
+                let is_reset = matches!(frame.message, GatherMessage::Reset(_));
+                sender.send((now, frame.id, is_reset)).ok();
+            }
+        }
+    }));
+    network.run_for(1.0);
+    network.hosts[site].is_paused = true;
+    network.run_for(3.0);
+    let frames = Vec::from_iter(receiver.try_iter());
+    let (reset_at, id, _) = frames.iter().find(|(.., is_reset)| *is_reset).unwrap();
+    let (offered_at, ..) = frames.iter().find(|(_, other, _)| other == id).unwrap();
+    *reset_at - *offered_at
+}
+
+#[test]
+fn slow_link_is_reset_after_one_reply_timeout_only_during_a_series_of_losses() {
+    let mut network = Network::start_dense(SITE_COUNT, 125);
+    network.run_for(60.0);
+    let first_delay = measure_reset_delay(&mut network, 5);
+    let second_delay = measure_reset_delay(&mut network, 7);
+    network.run_for(10.0);
+    let third_delay = measure_reset_delay(&mut network, 8);
+    let delays = [first_delay, second_delay, third_delay];
+    let are_early = delays.map(|delay| delay < Duration::from_millis(400));
+    assert_eq!(are_early, [false, true, false], "{delays:?}");
+    assert_eq!(network.get_site_count(GATEWAY), Some(SITE_COUNT - 3));
+}
