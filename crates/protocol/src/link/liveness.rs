@@ -186,7 +186,9 @@ impl Liveness {
     pub fn find_overdue_period(&self, now: Instant) -> Option<RangeInclusive<Instant>> {
         let is_delayed = self.has_stalling_peer(now) || self.congestion.is_standing();
         (self.needs_copies() && !is_delayed).then(|| {
-            Instant(self.heard_until.0 + 1)..=now - self.get_reply_timeout() - self.tolerated_stall
+            // The datagram and its reply may each need their copy.
+            let timeout = self.get_reply_timeout() + COPY_DELAY * 2 + self.tolerated_stall;
+            Instant(self.heard_until.0 + 1)..=now - timeout
         })
     }
 

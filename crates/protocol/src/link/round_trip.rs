@@ -58,9 +58,12 @@ impl RoundTrip {
 
     /// Stalls of either host do not prolong it. A retransmission that waited for them would add one stall to the next.
     pub fn get_reply_timeout(&self) -> Duration {
-        (self.mean + (self.deviation * 4).max(self.min_retry_margin))
-            .min(self.recent_minimum * 2 + MAX_JITTER_MARGIN.max(self.min_retry_margin))
-            .min(MAX_REPLY_TIMEOUT)
+        let limit = self.recent_minimum * 2 + MAX_JITTER_MARGIN.max(self.min_retry_margin);
+        self.get_smoothed_timeout().min(limit)
+    }
+
+    fn get_smoothed_timeout(&self) -> Duration {
+        (self.mean + (self.deviation * 4).max(self.min_retry_margin)).min(MAX_REPLY_TIMEOUT)
     }
 
     /// A stall of either process delays every datagram in flight, but yields only one sample, and
@@ -75,7 +78,7 @@ impl RoundTrip {
         if sent_at < self.sampled_at {
             return;
         }
-        let (timeout, previous) = (self.get_reply_timeout(), self.recent_samples[0]);
+        let (timeout, previous) = (self.get_smoothed_timeout(), self.recent_samples[0]);
         // A link that has timed out needs the whole rise at once, or it keeps failing.
         let max_sample = if is_link_up {
             timeout * 2
@@ -83,7 +86,9 @@ impl RoundTrip {
             Duration::MAX
         };
         let sample = round_trip.min(previous.clamp(timeout, max_sample));
-        if !is_link_up {
+        // Stalls give scattered samples, and a longer path or a queue similar ones.
+        let is_similar = |other: &Duration| other.abs_diff(round_trip) < round_trip / 4;
+        if !is_link_up || self.recent_samples[..2].iter().all(is_similar) {
             self.recent_samples.fill(previous);
         }
         // A congestion that has ended must not prolong the timeout, for which every epoch would wait.
@@ -128,6 +133,6 @@ mod tests {
             round_trip.get_reply_timeout().as_millis()
         };
         assert!(measure_timeout(&[400, 450]) > 450);
-        assert!(measure_timeout(&[700, 500, 600, 50, 300]) <= 200);
+        assert!(measure_timeout(&[700, 400, 600, 50, 300]) <= 200);
     }
 }

@@ -25,7 +25,7 @@ use crate::context::Context;
 use crate::link::{Identity, Link, Liveness, MIN_LINK_TIMEOUT};
 use crate::rounds::Rounds;
 use crate::{Counters, EpochTap};
-use neighbor::{Neighbor, build_link_sets, has_slow_links};
+use neighbor::{Neighbor, build_link_sets, has_loss_bursts, has_slow_links};
 use nexbridge_dispatch::{Controller, StatusNoise};
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{
@@ -357,6 +357,7 @@ impl Node {
     /// During a series of losses, the epochs do not wait for the verdict on a slow link.
     fn reset_overdue_link(&mut self, now: Instant, link_index: usize) {
         if let Some(start) = self.rounds.loss_series.find_start(now)
+            && !has_loss_bursts(now, &self.neighbors)
             && let Some(period) =
                 (self.neighbors[link_index].link.liveness).find_overdue_period(now)
         {

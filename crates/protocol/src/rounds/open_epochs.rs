@@ -190,7 +190,7 @@ impl OpenEpochs {
     /// Applies to the epochs whose offers on the link were sent in `period`.
     pub fn handle_overdue_offers(&mut self, link_index: usize, period: RangeInclusive<Instant>) {
         self.step_attached(|epoch| {
-            let sent_at = epoch.repetitions.get_awaited_time(link_index);
+            let sent_at = epoch.repetitions.get_send_time(link_index);
             if sent_at.is_some_and(|time| period.contains(&time)) {
                 epoch.engine.handle_overdue_offer(link_index);
             }

@@ -12,6 +12,7 @@ use nexbridge_types::Instant;
 struct LinkRepetition {
     /// That of the newest state that was sent, `u16::MAX` after a reset, or 0.
     version: u16,
+    sent_at: Instant,
     /// When that version was first sent, or last sent as a request.
     awaited_since: Instant,
     copy_at: Option<Instant>,
@@ -54,6 +55,7 @@ impl Repetitions {
         let needs_copy = is_link_slow && *message != GatherMessage::Reset(Reset::Acknowledgement);
         *link = LinkRepetition {
             version,
+            sent_at: now,
             awaited_since: now,
             copy_at: needs_copy.then_some(now + COPY_DELAY),
             is_copy_due: false,
@@ -70,6 +72,12 @@ impl Repetitions {
     pub fn get_awaited_time(&self, link_index: usize) -> Option<Instant> {
         let link = &self.links[link_index];
         (link.version > 0).then_some(link.awaited_since)
+    }
+
+    /// Returns when the newest state was first sent.
+    pub fn get_send_time(&self, link_index: usize) -> Option<Instant> {
+        let link = &self.links[link_index];
+        (link.version > 0).then_some(link.sent_at)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

@@ -59,15 +59,21 @@ fn measure_reset_delay(network: &mut Network, site: usize) -> Duration {
 }
 
 #[test]
-fn slow_link_is_reset_after_one_reply_timeout_only_during_a_series_of_losses() {
-    let mut network = Network::start_dense(SITE_COUNT, 125);
+fn slow_link_is_reset_before_its_verdict_only_during_a_series_of_losses() {
+    let mut network = Network::start_dense(30, 125);
     network.run_for(60.0);
     let first_delay = measure_reset_delay(&mut network, 5);
+    for site in [10, 12, 14, 16, 18, 20, 22, 24] {
+        network.hosts[site].is_paused = true;
+    }
+    while network.get_site_count(6) != Some(21) {
+        network.run_for(0.1);
+        assert!(network.now.0 < 300_000_000, "no lease omits the 8 sites");
+    }
     let second_delay = measure_reset_delay(&mut network, 7);
-    network.run_for(10.0);
+    network.run_for(20.0);
     let third_delay = measure_reset_delay(&mut network, 8);
     let delays = [first_delay, second_delay, third_delay];
-    let are_early = delays.map(|delay| delay < Duration::from_millis(400));
+    let are_early = delays.map(|delay| delay < Duration::from_millis(500));
     assert_eq!(are_early, [false, true, false], "{delays:?}");
-    assert_eq!(network.get_site_count(GATEWAY), Some(SITE_COUNT - 3));
 }
