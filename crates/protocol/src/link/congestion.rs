@@ -25,6 +25,16 @@ impl Congestion {
         self.is_standing = self.delay.is_some() && now - since >= MIN_SAMPLE_GAP;
     }
 
+    /// Takes the time since the peer's last datagram. A queue still delivers some, so a long silence is a failure.
+    pub fn handle_silence(&mut self, silence: Duration) {
+        if self
+            .delay
+            .is_some_and(|(round_trip, _)| silence > round_trip * 2)
+        {
+            *self = Self::default();
+        }
+    }
+
     pub fn is_standing(&self) -> bool {
         self.is_standing
     }

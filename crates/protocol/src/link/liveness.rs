@@ -357,6 +357,7 @@ impl Liveness {
         let Some(retry_at) = self.retry_at.take_if(|retry_at| now >= *retry_at) else {
             return false;
         };
+        self.congestion.handle_silence(now - self.acknowledged_at);
         if now - retry_at > MIN_OWN_STALL {
             self.request_delay = now - retry_at;
         }

@@ -333,7 +333,7 @@ impl Node {
         } else {
             self.counters.link_failures += 1;
             neighbor.outbox = VecDeque::new();
-            neighbor.pruning = Default::default();
+            neighbor.pruning.handle_link_failure();
             self.events
                 .push_back((None, ServiceEvent::LinkDown { peer }));
             self.report_link_failure(now, link_index);

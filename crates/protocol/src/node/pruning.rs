@@ -13,35 +13,49 @@ use std::time::Duration;
 /// A link carries the announcements of this many epochs after one in which its peer needed it.
 const EAGER_EPOCH_COUNT: u32 = 8;
 
-/// The same on a congested link, counted in the epochs that the peer has joined.
-const CONGESTED_EAGER_EPOCH_COUNT: u32 = 1;
-
-/// The state of one link. It must be discarded when the link goes down.
+/// The state of one link.
 #[derive(Default)]
 pub struct AnnouncementPruning {
     /// The newest epoch in which the peer was a child or reset the link, or its first epoch of the term.
     needed_id: Option<EpochId>,
     /// The age of the previous announcement, when it was sent or omitted.
     previous_age: Duration,
-    /// The sequence of the newest epoch of that term that the peer has joined.
-    joined_sequence: u32,
+    /// Whether the peer was a child in each of the last two epochs that it has joined, newest first.
+    child_history: [(Option<EpochId>, bool); 2],
 }
 
 impl AnnouncementPruning {
     pub fn handle_frame(&mut self, frame: &EpochFrame) {
-        let has_other_route =
-            matches!(frame.message, GatherMessage::State(state) if state.role == Role::Neighbor);
+        let mut has_other_route = false;
+        if let GatherMessage::State(state) = frame.message {
+            has_other_route = state.role == Role::Neighbor;
+            if self.child_history[0].0 != Some(frame.id) {
+                self.child_history[1] = self.child_history[0];
+            }
+            self.child_history[0] = (Some(frame.id), !has_other_route);
+        }
         if !has_other_route || self.needed_id.is_none_or(|id| id.rank != frame.id.rank) {
             self.needed_id = Some(frame.id);
         }
-        self.joined_sequence = frame.id.sequence;
+    }
+
+    pub fn handle_link_failure(&mut self) {
+        (self.needed_id, self.previous_age) = Default::default();
     }
 
     /// Removes the announcement from an outgoing `frame`, unless the peer may need it. While the epoch `is_flooded`,
     /// every peer does that is not behind a queue.
-    pub fn prune_frame(&mut self, frame: &mut EpochFrame, liveness: &Liveness, is_flooded: bool) {
+    pub fn prune_frame(
+        &mut self,
+        frame: &mut EpochFrame,
+        liveness: &Liveness,
+        is_flooded: bool,
+        is_between_sites: bool,
+    ) {
+        // An election needs every announcement on the gateways' links.
+        let is_shedding = liveness.congestion.is_standing() && is_between_sites;
         // A request is a retransmission, and a peer declines one for an epoch that it does not know.
-        let is_request = liveness.is_request_due() || !liveness.is_up();
+        let is_request = liveness.is_request_due() || !liveness.is_up() && !is_shedding;
         let Some(announcement) = frame.announcement.as_ref().filter(|_| !is_request) else {
             return;
         };
@@ -49,16 +63,15 @@ impl AnnouncementPruning {
         // delays it by one reply timeout in all, instead of one per hop.
         let previous_age = std::mem::replace(&mut self.previous_age, announcement.age);
         let is_late = announcement.age > previous_age + liveness.get_round_trip();
-        let is_redundant = |sequence: u32, eager_count| {
-            self.needed_id.is_some_and(|id| {
-                id.rank == frame.id.rank && sequence.saturating_sub(id.sequence) > eager_count
-            })
-        };
-        // Announcements are most of a link's load, and behind a queue they are always late.
-        let is_omitted = if liveness.congestion.is_standing() {
-            is_redundant(self.joined_sequence, CONGESTED_EAGER_EPOCH_COUNT)
+        // Announcements are most of a link's load. Behind a queue they are always late, and the link keeps failing.
+        let is_omitted = if is_shedding {
+            !self.child_history.iter().any(|(_, is_child)| *is_child)
         } else {
-            is_redundant(frame.id.sequence, EAGER_EPOCH_COUNT) && !is_late && !is_flooded
+            let is_redundant = self.needed_id.is_some_and(|id| {
+                id.rank == frame.id.rank
+                    && frame.id.sequence.saturating_sub(id.sequence) > EAGER_EPOCH_COUNT
+            });
+            is_redundant && !is_late && !is_flooded
         };
         if is_omitted {
             frame.announcement = None;

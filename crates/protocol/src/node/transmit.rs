@@ -139,7 +139,8 @@ impl Node {
             let is_flooded = has_loss_bursts(now, &self.neighbors)
                 || is_link_slow && self.rounds.loss_series.find_start(now).is_some();
             let Neighbor { pruning, link, .. } = &mut self.neighbors[link_index];
-            pruning.prune_frame(&mut frame, &link.liveness, is_flooded);
+            let is_between_sites = !self.identity.id.is_gateway() && !link.peer.id.is_gateway();
+            pruning.prune_frame(&mut frame, &link.liveness, is_flooded, is_between_sites);
             #[cfg(feature = "frame-filter")]
             let frame = self.filter_frame(frame, output);
             if output.len() >= 2 * max_length && self.manifest.parameters.protocol_level.is_test() {

@@ -53,7 +53,9 @@ fn messages_cross_a_path_that_silently_drops_long_datagrams() {
 #[test]
 fn throttled_site_drains_its_queues_and_stays_in_service() {
     const NEIGHBORS: [usize; 6] = [2, 3, 4, 6, 7, 8];
-    for (rate_bit_s, message_length) in [(64_000, 0), (64_000, 3_000), (80_000, 20_000)] {
+    for (rate_bit_s, message_length) in
+        [(64_000, 0), (64_000, 3_000), (80_000, 20_000), (48_000, 0)]
+    {
         let mut network = Network::start_dense(SITE_COUNT, 20);
         network.machines[SITE].rate_bit_s = Some(rate_bit_s);
         for neighbor in NEIGHBORS {
