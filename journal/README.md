@@ -16,6 +16,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Loss bursts: debouncing small losses of membership](loss-bursts.md)
 - [Failure detection, and behavior on overloaded hosts](overload-and-failure-detection.md)
 - [Hosts that stall](slow-hosts.md)
+- [Epochs that wait for a few starved hosts](stragglers.md)
 - [Epochs on mobile links](mobile-links.md)
 - [Links on real networks: congestion, MTU, dead hosts and addresses](real-links.md)
 - [Switching from one result to the next](switching-offers.md)

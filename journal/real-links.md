@@ -19,12 +19,15 @@ message of 3 kB on each link and direction. Each cell is one run of 90 s, and th
 | No repetition within a measured round trip, one segment in flight, and epoch frames paced at 300 bytes per round trip | 30 | 57 | 69 | Never |
 | A congested link that is down answers only requests | 21 | 42 | 63 | 69 |
 | The same without pacing | 63 | 33 | 63 | Never |
-| **That, with announcements only to a recent child** | 12 | 30 | 21 | Never; a queue of 4 s |
+| That, with announcements only to a peer that has recently been a child or reset the link | 12 | 30 | 21 | Never; a queue of 4 s |
+| The same, once [one slow site no longer stretched the period](stragglers.md) | Never | | | |
+| **Announcements only to a child, also on links that are down** | At most 18 | At most 42 | At most 90 | Not run |
 
 Pacing drains any queue, and I had expected to keep it (the commit "Try pacing the epochs' frames on congested links, and send long datagrams in fragments").
 But a path whose delay rises without any queue looks the same for several seconds. Pacing then delayed the leases, and took the power to 106% of the
 command behind a downlink of 0.7 s, and to 0 W behind slow uplinks of the gateways. So no new frame is ever delayed.
 
+The last rule spares the gateways' links: with it, gateways behind slow uplinks elected no initiator in 10 s.
 The reply timeout keeps its cap of 1 s, because every epoch waits for the slowest verdict.
 
 ## MTU
@@ -48,8 +51,19 @@ links have another 8. A peer that returns sends first, and is answered on the ma
 
 An unspecified address binds one socket for both IP versions. It notes the local address of each peer's newest datagram (`IPV6_PKTINFO`), and replies from it.
 
+## Real processes
+
+One run each, before the last row of the table above.
+
+| Situation | Release 0.3.0 | Now |
+|---|---|---|
+| A site behind NAT is throttled to 64 kbit/s, with a buffer of 64 kB | Out of service for good | In service throughout the second minute, with round trips of 170 ms at most |
+| A path drops packets above 1,200 bytes, and the site restarts | No interval saved, and 150 to 210 kB/s | Every interval saved, and 4.9 kB/s |
+| Half of each gateway's 48 entry hosts stop answering ARP | 386 failures of healthy links in 30 s | None |
+| Gateways with four addresses listen on `0.0.0.0`, and three sites are behind NAT | Four links down (just before this change) | None |
+
 ## Open
 
-- A site whose rate is below about 1.5 times its usual traffic stays out of service once its queue has filled.
+- Below about twice its usual traffic, a site may not recover from a burst: at 48 kbit/s its queue still exceeded 1 s after 90 s.
 - Sealed messages, which carry manifest updates to a node without a working link, are not fragmented.
 - `mesh status` does not show a link with a small MTU, since that link works.
