@@ -27,7 +27,7 @@ pub const COPY_DELAY: Duration = Duration::from_millis(40);
 /// sites out of results. See journal/gather-repair.md.
 pub const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(350);
 /// A timer that expires this late shows a stall of this process.
-const MIN_OWN_STALL: Duration = Duration::from_millis(100);
+pub const MIN_OWN_STALL: Duration = Duration::from_millis(100);
 /// For this long after a stall, a peer is expected to have more.
 pub const STALL_MEMORY: Duration = Duration::from_secs(10);
 /// A down link is probed at most this far apart, which bounds the time to notice that a partition has healed.
@@ -311,12 +311,13 @@ impl Liveness {
     }
 
     /// Returns the round trip of the acknowledged datagram, if it is known. `is_consecutive` is whether no datagram of the
-    /// peer is missing before this one.
+    /// peer is missing before this one. `own_delay` is the time for which this one has waited for a stall of this process.
     pub fn handle_acknowledgement(
         &mut self,
         now: Instant,
         acknowledgement: Acknowledgement,
         is_consecutive: bool,
+        own_delay: Duration,
     ) -> Option<Duration> {
         let newest = self.next_counter.checked_sub(1)?;
         let lag = u64::from((newest as u16).wrapping_sub(acknowledgement.counter));
@@ -333,7 +334,9 @@ impl Liveness {
         let round_trip = (acknowledgement.get_exact_delay())
             .filter(|_| lag < SEND_HISTORY_LENGTH)
             .map(|delay| (now - sent_at).saturating_sub(delay));
-        if let Some(sample) = round_trip {
+        if let Some(round_trip) = round_trip {
+            let sample =
+                (round_trip.saturating_sub(own_delay)).max(round_trip.min(self.round_trip.least));
             let has_sample = self.round_trip.has_sample();
             if has_sample {
                 (self.congestion).record_round_trip(now, sample, self.round_trip.least);

@@ -13,7 +13,9 @@ mod stream;
 mod window;
 
 pub use handshake::Identity;
-pub use liveness::{COPY_DELAY, Liveness, MIN_LINK_TIMEOUT, STALL_MEMORY, Wait, needs_copies};
+pub use liveness::{
+    COPY_DELAY, Liveness, MIN_LINK_TIMEOUT, MIN_OWN_STALL, STALL_MEMORY, Wait, needs_copies,
+};
 pub use sealed::{open_message, seal_message};
 pub use stream::{BacklogOverflow, Stream, StreamLimits};
 
@@ -49,6 +51,8 @@ const MIN_BURST_LENGTH: u64 = 4;
 const LOSS_BURST_MEMORY: Duration = Duration::from_secs(60);
 /// Within this time after a stall, each link has had another datagram.
 const MAX_OVERFLOW_DELAY: Duration = Duration::from_secs(1);
+/// Within this time after a stall, the process has read the datagrams that have waited for it.
+const MAX_READ_DURATION: Duration = Duration::from_millis(20);
 /// After this many processes of the peer, the link starts again instead of remembering another.
 const MAX_FORMER_INCARNATION_COUNT: usize = 64;
 
@@ -92,8 +96,8 @@ pub struct Link {
     window: ReplayWindow,
     highest_received_at: Instant,
     loss_bursts_expected_until: Instant,
-    /// Until then, missing datagrams may have overflowed this node's socket.
-    overflow_until: Instant,
+    /// The end of this process's newest stall.
+    resumed_at: Option<Instant>,
     is_reply_due: bool,
     has_peer_restarted: bool,
     /// The peer's incarnations whose streams this node has discarded.
@@ -125,7 +129,7 @@ impl Link {
             window: ReplayWindow::default(),
             highest_received_at: now,
             loss_bursts_expected_until: now,
-            overflow_until: now,
+            resumed_at: None,
             is_reply_due: false,
             has_peer_restarted: false,
             former_incarnations: Vec::new(),
@@ -168,9 +172,13 @@ impl Link {
         now < self.loss_bursts_expected_until
     }
 
-    /// Takes a stall of this process, during which its socket may have overflowed. That is no fault of the link.
+    /// Takes the end of a stall of this process. The delays and the losses in its socket are no fault of the link.
     pub fn handle_own_stall(&mut self, now: Instant) {
-        self.overflow_until = now + MAX_OVERFLOW_DELAY;
+        self.resumed_at = Some(now);
+    }
+
+    fn has_resumed_within(&self, now: Instant, duration: Duration) -> bool {
+        self.resumed_at.is_some_and(|time| now - time < duration)
     }
 
     /// Returns the time that a datagram which arrives `now` has spent in the network and in queues.
@@ -329,9 +337,14 @@ impl Link {
                 self.peer.id
             );
         }
+        let mut own_delay = Duration::ZERO;
+        if self.has_resumed_within(now, MAX_READ_DURATION) {
+            own_delay = (self.estimate_transit(now, header.sent_at))
+                .saturating_sub(self.liveness.round_trip.least / 2);
+        }
         let round_trip = (header.acknowledgement).and_then(|acknowledgement| {
             self.liveness
-                .handle_acknowledgement(now, acknowledgement, is_consecutive)
+                .handle_acknowledgement(now, acknowledgement, is_consecutive, own_delay)
         });
         self.peer_clock
             .handle_datagram(now, header.sent_at, round_trip);
@@ -339,7 +352,7 @@ impl Link {
         let is_one_way = self.liveness.is_probing() && self.liveness.has_recent_timeout(now);
         // Jitter also leaves gaps, by reordering a batch of datagrams. Only a loss makes an end repeat them.
         let is_burst = missing_count >= MIN_BURST_LENGTH
-            && now >= self.overflow_until
+            && !self.has_resumed_within(now, MAX_OVERFLOW_DELAY)
             && (header.is_request || self.liveness.has_recent_timeout(now));
         // A stalled peer loses what overflows its socket, and the traffic for bursts would starve it further.
         if was_working && (is_burst || is_one_way) && !self.liveness.has_stalling_peer(now) {

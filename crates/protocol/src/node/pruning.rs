@@ -39,6 +39,11 @@ impl AnnouncementPruning {
         }
     }
 
+    /// Whether the peer probably gets the next announcement on this link first.
+    pub fn is_usual_child(&self) -> bool {
+        self.child_history.iter().any(|(_, is_child)| *is_child)
+    }
+
     pub fn handle_link_failure(&mut self) {
         (self.needed_id, self.previous_age) = Default::default();
     }
@@ -65,7 +70,7 @@ impl AnnouncementPruning {
         let is_late = announcement.age > previous_age + liveness.get_round_trip();
         // Announcements are most of a link's load. Behind a queue they are always late, and the link keeps failing.
         let is_omitted = if is_shedding {
-            !self.child_history.iter().any(|(_, is_child)| *is_child)
+            !self.is_usual_child()
         } else {
             let is_redundant = self.needed_id.is_some_and(|id| {
                 id.rank == frame.id.rank

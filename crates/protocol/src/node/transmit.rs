@@ -133,8 +133,13 @@ impl Node {
         let max_length = self.rounds.epochs.get_max_frame_length();
         let liveness = &self.neighbors[link_index].link.liveness;
         let is_link_slow = liveness.needs_copies();
+        let is_usual_child = self.neighbors[link_index].pruning.is_usual_child()
+            && !liveness.congestion.is_standing();
         while output.len() >= max_length
-            && let Some(mut frame) = self.rounds.epochs.poll_frame(now, link_index, is_link_slow)
+            && let Some(mut frame) =
+                self.rounds
+                    .epochs
+                    .poll_frame(now, link_index, is_link_slow, is_usual_child)
         {
             let is_flooded = has_loss_bursts(now, &self.neighbors)
                 || is_link_slow && self.rounds.loss_series.find_start(now).is_some();

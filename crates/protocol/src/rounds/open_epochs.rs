@@ -269,12 +269,13 @@ impl OpenEpochs {
         EPOCH_OVERHEAD + lengths.max().unwrap_or(0)
     }
 
-    /// Returns the next frame for a link.
+    /// Returns the next frame for a link. A copy has the announcement only if the peer `is_usual_child`.
     pub fn poll_frame(
         &mut self,
         now: Instant,
         link_index: usize,
         is_link_slow: bool,
+        is_usual_child: bool,
     ) -> Option<EpochFrame> {
         if let Some(position) =
             (self.unsent_declines.iter()).position(|(index, _)| *index == link_index)
@@ -301,7 +302,7 @@ impl OpenEpochs {
         let confirmation = get_result_id(epoch).and_then(|id| self.find_confirmation(id));
         Some(EpochFrame {
             id: epoch.id,
-            announcement: (is_announced && !is_copy).then(|| Announcement {
+            announcement: (is_announced && (!is_copy || is_usual_child)).then(|| Announcement {
                 age: now - epoch.started_at,
                 max_age: now - epoch.earliest_started_at,
                 ..epoch.announcement.clone()

@@ -337,7 +337,11 @@ fn site_forwards_a_field_and_masks_lanes_of_a_later_level() {
         panic!("the offer is no epoch frame");
     };
     assert!(site.receive_announcement(offer.id, offer.announcement.clone().unwrap()));
-    let forwarded = site.rounds.epochs.poll_frame(site.now, 0, false).unwrap();
+    let forwarded = site
+        .rounds
+        .epochs
+        .poll_frame(site.now, 0, false, false)
+        .unwrap();
     let announcement = forwarded.announcement.unwrap();
     assert_eq!(announcement.statement.get_extension(), b"further field");
     assert!(announcement.is_valid(offer.id, &site.parameters));
@@ -346,7 +350,7 @@ fn site_forwards_a_field_and_masks_lanes_of_a_later_level() {
     let report = site
         .rounds
         .epochs
-        .poll_frame(site.now, 0, false)
+        .poll_frame(site.now, 0, false, false)
         .unwrap()
         .message;
     let GatherMessage::State(LinkState {
