@@ -11,10 +11,10 @@ use std::time::Duration;
 
 /// A series lasts this long after its newest sign.
 const SERIES_MEMORY: Duration = Duration::from_secs(5);
-/// A sign is a change of the site count by one in this many, and by at least [`MIN_CHANGED_SITE_COUNT`]. The sites that early
+/// A sign is a fall of the site count by one in this many, and by at least [`MIN_LOST_SITE_COUNT`]. The sites that early
 /// resets omit are fewer, so they cannot prolong a series.
-const SITES_PER_CHANGED_SITE: u32 = 200;
-const MIN_CHANGED_SITE_COUNT: u32 = 8;
+const SITES_PER_LOST_SITE: u32 = 200;
+const MIN_LOST_SITE_COUNT: u32 = 8;
 
 #[derive(Default)]
 pub struct LossSeries {
@@ -26,13 +26,13 @@ impl LossSeries {
     /// Takes each statement of a gateway. No field that it reads depends on a charge level.
     pub fn handle_statement(&mut self, now: Instant, statement: &Statement) {
         let site_count = (statement.get_lease()).map(|lease| lease.result.totals.get_site_count());
-        let has_changed = (site_count.zip(self.site_count)).is_some_and(|(new, old)| {
-            new.abs_diff(old) >= (old / SITES_PER_CHANGED_SITE).max(MIN_CHANGED_SITE_COUNT)
+        let has_fallen = (site_count.zip(self.site_count)).is_some_and(|(new, old)| {
+            old.saturating_sub(new) >= (old / SITES_PER_LOST_SITE).max(MIN_LOST_SITE_COUNT)
         });
         self.site_count = site_count.or(self.site_count);
         let start = self.find_start(now);
         // While no epoch finishes, only the initiator's silent neighbors show that the series goes on.
-        if has_changed || statement.suspects_loss && start.is_some() {
+        if has_fallen || statement.suspects_loss && start.is_some() {
             self.period = start.unwrap_or(now)..now + SERIES_MEMORY;
         }
     }
