@@ -7,7 +7,6 @@ use nexbridge_protocol::wire::frame::Frame;
 use nexbridge_push_sum::gather::GatherMessage;
 use nexbridge_types::NodeId;
 use std::sync::mpsc::channel;
-use std::time::Duration;
 
 const SITE_COUNT: u32 = 12;
 const GATEWAY: usize = SITE_COUNT as usize;
@@ -37,32 +36,35 @@ fn starved_site_stays_counted_and_soon_reports_without_a_dead_neighbor() {
     assert_eq!(site_counts.last(), Some(&(SITE_COUNT - 1)));
 }
 
-/// Stops `site`, and returns the time from site 6's first unanswered offer to its reset of that link.
-fn measure_reset_delay(network: &mut Network, site: usize) -> Duration {
-    let (sender, receiver) = channel();
-    (network.hosts[6].node).set_plaintext_tap(Box::new(move |now, peer, direction, plaintext| {
+/// Stops `site`, and returns whether site 6 resets that link in an epoch while it is still up.
+fn is_reset_before_verdict(network: &mut Network, site: usize) -> bool {
+    let (site_id, (sender, receiver)) = (NodeId(site as u32), channel());
+    (network.hosts[6].node).set_plaintext_tap(Box::new(move |_, peer, direction, plaintext| {
         let mut frames = &plaintext[LinkHeader::LENGTH..];
-        while peer == NodeId(site as u32) && direction == Direction::Sent && !frames.is_empty() {
-            if let Ok(Frame::Epoch(frame)) = Frame::decode(&mut frames) {
-                let is_reset = matches!(frame.message, GatherMessage::Reset(_));
-                sender.send((now, frame.id, is_reset)).ok();
+        while peer == site_id && direction == Direction::Sent && !frames.is_empty() {
+            if let Ok(Frame::Epoch(frame)) = Frame::decode(&mut frames)
+                && matches!(frame.message, GatherMessage::Reset(_))
+            {
+                sender.send(()).ok();
             }
         }
     }));
-    network.run_for(1.0);
     network.hosts[site].is_paused = true;
-    network.run_for(3.0);
-    let frames = Vec::from_iter(receiver.try_iter());
-    let (reset_at, id, _) = frames.iter().find(|(.., is_reset)| *is_reset).unwrap();
-    let (offered_at, ..) = frames.iter().find(|(_, other, _)| other == id).unwrap();
-    *reset_at - *offered_at
+    let has_reset = (0..1_000).any(|_| {
+        network.run_for(0.005);
+        receiver.try_recv().is_ok()
+    });
+    assert!(has_reset, "the link to site {site} is not reset");
+    let links = network.hosts[6].node.get_link_statuses();
+    (links.iter()).any(|link| link.peer == site_id && link.is_up)
 }
 
 #[test]
 fn slow_link_is_reset_before_its_verdict_only_during_a_series_of_losses() {
     let mut network = Network::start_dense(30, 125);
     network.run_for(60.0);
-    let first_delay = measure_reset_delay(&mut network, 5);
+    assert!(!is_reset_before_verdict(&mut network, 5));
+    network.run_for(5.0);
     for site in [10, 12, 14, 16, 18, 20, 22, 24] {
         network.hosts[site].is_paused = true;
     }
@@ -70,10 +72,7 @@ fn slow_link_is_reset_before_its_verdict_only_during_a_series_of_losses() {
         network.run_for(0.1);
         assert!(network.now.0 < 300_000_000, "no lease omits the 8 sites");
     }
-    let second_delay = measure_reset_delay(&mut network, 7);
+    assert!(is_reset_before_verdict(&mut network, 7));
     network.run_for(20.0);
-    let third_delay = measure_reset_delay(&mut network, 8);
-    let delays = [first_delay, second_delay, third_delay];
-    let are_early = delays.map(|delay| delay < Duration::from_millis(500));
-    assert_eq!(are_early, [false, true, false], "{delays:?}");
+    assert!(!is_reset_before_verdict(&mut network, 8));
 }
