@@ -77,10 +77,15 @@ fn assert_dispatch_holds(scenario: &Scenario) -> Report {
 fn long_mesh_goes_to_zero_without_a_swing_when_its_gateways_are_lost() {
     let mut scenario = build_scenario(80, 150.0, 5.0);
     stretch_mesh(&mut scenario);
-    let gateways = (0..3).map(NodeId::from_gateway_index);
-    scenario.faults = vec![build_fault(FaultAction::Kill, gateways)];
-    let figures = assert_dispatch_holds(&scenario).figures;
-    assert!(figures.recovery_time_s_by_event["kill start"].max < 10.0);
+    for time_s in [12.0, 12.1, 12.2, 12.3, 12.4, 12.5] {
+        let gateways = (0..3).map(NodeId::from_gateway_index);
+        scenario.faults = vec![Fault {
+            time_s,
+            ..build_fault(FaultAction::Kill, gateways)
+        }];
+        let figures = assert_dispatch_holds(&scenario).figures;
+        assert!(figures.recovery_time_s_by_event["kill start"].max < 10.0);
+    }
 }
 
 #[test]
