@@ -88,3 +88,5 @@ over 20 s, six ran on one host, the slowest among them. Why that host was late i
 - The rig's virtual sites reach their inlet in one hop, and its inlets run no dispatch. Only real fleets show what the inner hops cost.
 - A dishonest member could file for an interval whose header it has not seen, and read that header from its history through an inlet. That matters only if no
   entry site gets the header before every gateway loses its disk.
+- Of the fresh seeds 97000001 to 97002500 of `--settlement`, three failed `neighbor_counterparties` before that fix, all with round trips of 200 ms. They pass with it, although it also redraws
+  their losses. With it, none of 97002501 to 97002700 fails with `--inlets`, and none of 97004501 to 97004620 with `--long-intervals`.
