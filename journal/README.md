@@ -58,6 +58,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [A random campaign for commands](command-campaign.md)
 - [Fleet time after a restart of every node](fleet-time.md)
 - [A clock for commands, and an anchor for UTC](mesh-time.md)
+- [A schedule that every site holds, and the layers of the command](baseline-layers.md)
 - [A review of the mesh time and the cap](mesh-time-review.md)
 - [A link layer of our own for IEC 104](iec104-station.md)
 - [History in SQLite, and a dashboard that polls](gateway-history.md)

@@ -15,6 +15,7 @@ mod mesh;
 mod prices;
 mod privacy;
 mod scenario;
+mod schedule;
 mod setpoint;
 mod status;
 mod stop;
@@ -41,6 +42,10 @@ enum Command {
     Battery(battery::Arguments),
     /// Command the fleet's power
     Setpoint(setpoint::Arguments),
+    /// Import, show, resume or clear the schedule, which runs without a client
+    Schedule(schedule::Arguments),
+    /// Hold the fleet's mean charge level
+    ChargeTarget(schedule::ChargeTargetArguments),
     /// Let the IEC 104 station command the power again after a manual setpoint
     HandBack(nexbridged::gateway::OperatorArguments),
     /// Idle every battery and refuse setpoints, until --release
@@ -67,6 +72,8 @@ fn main() -> ExitCode {
         Command::Daemon(command) => command.run(),
         Command::Battery(arguments) => battery::run(arguments),
         Command::Setpoint(arguments) => setpoint::run(arguments),
+        Command::Schedule(arguments) => schedule::run(arguments),
+        Command::ChargeTarget(arguments) => schedule::run_charge_target(arguments),
         Command::HandBack(arguments) => hand_back::run(arguments),
         Command::Stop(arguments) => stop::run(arguments),
         Command::Limit(arguments) => limit::run(arguments),

@@ -32,6 +32,9 @@ pub struct Arguments {
     /// How long to hold each value, such as 90s or 15min
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_hold)]
     hold: Duration,
+    /// Add the power to the schedule and the recovery, instead of overriding them
+    #[arg(long)]
+    offset: bool,
     /// Send one setpoint that is valid for the whole hold, at most 30s, and exit at once
     #[arg(long)]
     once: bool,
@@ -52,7 +55,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         "--once requires a single power and a --hold of at most {MAX_LIFETIME:?}"
     );
     let (operator, parameters) = arguments.operator.create_operator()?;
-    let operator = operator.with_source(&describe_source("setpoint"));
+    let operator = operator
+        .with_source(&describe_source("setpoint"))
+        .with_offsets(arguments.offset);
     // A command's order counts from before the wait, so that a stop or a newer command during it wins.
     let (given_at, commands) = (
         read_clock(),

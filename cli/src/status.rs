@@ -1,6 +1,7 @@
 //! `nexbridge status`.
 
 use anyhow::Result;
+use nexbridge_api::baseline::CommandLayers;
 use nexbridge_api::quantity::{format_quantity, format_time};
 use nexbridge_api::{
     BalancingState, Control, OutageList, SettlementProgress, Severity, Status, get_variant_name,
@@ -87,21 +88,55 @@ fn format_heading(status: &Status) -> String {
     format!("Gateway {} {state}", status.gateway)
 }
 
+/// Follows the command, and is empty for a plain setpoint without a baseline.
+fn format_layers(layers: CommandLayers) -> String {
+    if layers.override_w.is_some() {
+        let baseline = format_quantity(layers.compute_baseline_w(), "W");
+        return (layers.schedule_w).map_or(String::new(), |_| {
+            format!(" instead of the baseline of {baseline}")
+        });
+    }
+    let terms = [
+        ("schedule", layers.schedule_w),
+        (
+            "recovery",
+            layers.recovery_w.filter(|power_w| *power_w != 0),
+        ),
+        ("offset", layers.offset_w),
+    ];
+    let terms = (terms.into_iter())
+        .filter_map(|(name, power_w)| Some(format!("{name} {}", format_quantity(power_w?, "W"))));
+    format!(" = {}", Vec::from_iter(terms).join(" + "))
+}
+
 fn format_status(status: &Status) -> Vec<String> {
     let format_power = |power_w: Option<i64>| power_w.map(|power_w| format_quantity(power_w, "W"));
-    let commanded = match (&status.stop, &status.setpoint) {
-        (Some(stop), _) => format!(
+    let validity = (status.setpoint.as_ref()).map_or(String::new(), |setpoint| {
+        format!(", valid for {:.1} s", setpoint.expires_in_ms as f64 / 1e3)
+    });
+    let commanded = match &status.stop {
+        Some(stop) => format!(
             "STOPPED since {} with {}",
             format_time(stop.issued_at_ms),
             stop.describe_key()
         ),
-        (None, Some(setpoint)) => format!(
-            "{}, valid for {:.1} s",
-            format_quantity(status.commanded_w, "W"),
-            setpoint.expires_in_ms as f64 / 1e3
-        ),
-        (None, None) => "no setpoint".into(),
+        None if status.setpoint.is_none() && status.layers.schedule_w.is_none() => {
+            "no setpoint".into()
+        }
+        None => {
+            format_quantity(status.commanded_w, "W") + &format_layers(status.layers) + &validity
+        }
     };
+    let stored = status.stored_wh.map(|stored_wh| {
+        let unused_wh = status.unreachable_capacity_wh.unwrap_or(0)
+            + status.out_of_service_capacity_wh.unwrap_or(0);
+        let share = stored_wh as f64 / (status.total_capacity_wh - unused_wh).max(1) as f64;
+        format!(
+            "{} ({:.1}%)",
+            format_quantity(stored_wh, "Wh"),
+            100.0 * share
+        )
+    });
     let format_range = |discharge_w, charge_w| {
         Some(format!(
             "{} discharge, {} charge",
@@ -150,6 +185,11 @@ fn format_status(status: &Status) -> Vec<String> {
     };
     let rows = [
         ("Commanded", Some(commanded)),
+        (
+            "Baseline",
+            Some(crate::schedule::describe_baseline(status.baseline)),
+        ),
+        ("Stored", stored),
         ("Control", Some(control.into())),
         ("Delivered", format_power(status.delivered_w)),
         ("Shortfall", format_power(status.shortfall_w)),

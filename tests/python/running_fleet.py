@@ -99,6 +99,16 @@ class Fleet:
             lambda: abs(self.fetch_status()["delivered_w"] - expected_w) < 10_000,
         )
 
+    def import_schedule(self, power_mw: float) -> None:
+        """The schedule has started, and lasts for years."""
+        wait_until(
+            "the fleet has the time",
+            lambda: self.fetch_status()["clocks"]["is_anchored"],
+        )
+        rows = f"2025-01-01T00:00Z,{power_mw}\n2099-01-01T00:00Z,0\n"
+        (self.directory / "schedule.csv").write_text("start_time,power_mw\n" + rows)
+        self.run_command("schedule import schedule.csv")
+
     def send_signal(self, node_id: str, signal_number: int) -> None:
         table = (self.directory / "fleet/run/processes.json").read_text()
         os.kill(json.loads(table)[node_id], signal_number)

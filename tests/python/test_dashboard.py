@@ -301,3 +301,26 @@ def test_mesh_shows_its_figures_and_draws_the_weak_sites(
         expect(page.locator("#weak-sites line.dead")).to_have_count(6)
         assert_fits_phone(page)
         page.unroute_all(behavior="wait")
+
+
+def test_schedule_layers_and_stored_energy_are_shown(
+    page: Page, tmp_path: Path
+) -> None:
+    with run_fleet(tmp_path) as fleet:
+        page.goto(fleet.url)
+        expect(page.locator("#baseline .value")).to_have_text("None")
+        expect(page.locator("#stored .value")).to_contain_text("MWh")
+        fleet.import_schedule(power_mw=2)
+        fleet.run_command("charge-target 25% --max 100kW --lead 10s")
+        fleet.run_command("setpoint 500kW --offset --once")
+        expect(page.locator("#commanded")).to_contain_text("an offset of 500 kW")
+        expect(page.locator("#baseline")).to_contain_text(
+            re.compile("2.1 MW.*Schedule 2 MW.*Recovery 100 kW", re.DOTALL)
+        )
+        expect(page.locator("#stored")).to_contain_text("Target of 3 MWh")
+        expect(page.locator("#steps tr")).to_have_count(2)
+        expect(page.locator("#steps")).to_contain_text("2099-01-01 00:00:00")
+        assert_fits_phone(page)
+        fleet.run_command("stop")
+        fleet.run_command("stop --release")
+        expect_state(page, "critical", "A stop has suspended the baseline")

@@ -1,7 +1,10 @@
 """Signs every kind of command with no project code, in the format of docs/http-api.md."""
 
+import json
+import urllib.error
 from pathlib import Path
 
+import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from running_fleet import run_fleet, wait_until
@@ -19,8 +22,10 @@ def sign_command(
     fleet_id: str,
     fields: dict[str, int],
     is_remote: bool = False,
+    is_offset: bool = False,
 ) -> dict[str, object]:
     public_key = key.public_key().public_bytes_raw()
+    flags = is_remote + 2 * is_offset
     unsigned_values = [
         value << 1 ^ value >> 63 if name == "power_w" else value
         for name, value in fields.items()
@@ -30,12 +35,13 @@ def sign_command(
         + bytes.fromhex(fleet_id)
         + b"".join(map(encode_varint, unsigned_values))
         + public_key
-        + (b"\1" if is_remote else b"")
+        + (bytes([flags]) if flags else b"")
     )
     return {
         "fleet_id": fleet_id,
         **fields,
         **({"is_remote": True} if is_remote else {}),
+        **({"is_offset": True} if is_offset else {}),
         "operator_key": public_key.hex(),
         "signature": signature.hex(),
     }
@@ -101,6 +107,94 @@ def sign_limit_release(
         "operator_key": public_key.hex(),
         "signature": signature.hex(),
     }
+
+
+def sign_baseline(
+    key: Ed25519PrivateKey,
+    fleet_id: str,
+    ranks: dict[str, int],
+    steps: list[dict[str, int]],
+    target: dict[str, int],
+) -> dict[str, object]:
+    def encode_fields(fields: dict[str, int]) -> bytes:
+        return b"".join(
+            encode_varint(value << 1 ^ value >> 63 if "_w" in name else value)
+            for name, value in fields.items()
+        )
+
+    public_key = key.public_key().public_bytes_raw()
+    signature = key.sign(
+        b"nexbridge baseline v1\0"
+        + bytes.fromhex(fleet_id)
+        + encode_fields(ranks)
+        + encode_varint(len(steps))
+        + b"".join(map(encode_fields, steps))
+        + (b"\1" + encode_fields(target))
+        + public_key
+    )
+    return {
+        "fleet_id": fleet_id,
+        **ranks,
+        "steps": steps,
+        "charge_target": target,
+        "operator_key": public_key.hex(),
+        "signature": signature.hex(),
+    }
+
+
+def test_independently_signed_baseline_and_offset_add_up(tmp_path: Path) -> None:
+    key = Ed25519PrivateKey.generate()
+    with run_fleet(tmp_path) as fleet:
+        fleet.run_command(
+            f"fleet operator add {key.public_key().public_bytes_raw().hex()}"
+        )
+        wait_until(
+            "the key is in use", lambda: fleet.fetch_status()["manifest_revision"] == 2
+        )
+        held, status = (
+            json.loads(fleet.fetch_path("/v1/baseline")),
+            fleet.fetch_status(),
+        )
+        ranks = {
+            "sequence": status["ticket"]["mesh_time_ms"] * 1000,
+            "replaced_sequence": held["highest_sequence"],
+            "release_rank": held["release_rank"],
+        }
+        steps = [
+            {
+                "starts_at_ms": status["fleet_time_ms"] + delay_ms,
+                "power_w": power_w,
+                "ramp_w_per_min": 30_000_000,
+            }
+            for delay_ms, power_w in [(0, -1_000_000), (3_600_000, 0)]
+        ]
+        target = {"stored_permille": 100, "max_power_w": 300_000, "lead_s": 10}
+        order = sign_baseline(key, status["fleet_id"], ranks, steps, target)
+        assert json.loads(fleet.fetch_path("/v1/baseline", order))["holds_command"]
+        fleet.wait_for_power(-700_000)
+        assert json.loads(fleet.fetch_path("/v1/baseline"))["order"] == order
+
+        time_ms = fleet.fetch_status()["ticket"]["mesh_time_ms"]
+        ranks["sequence"] = time_ms * 1000
+        with pytest.raises(urllib.error.HTTPError, match="409") as refusal:
+            fleet.fetch_path(
+                "/v1/baseline",
+                sign_baseline(key, status["fleet_id"], ranks, [], target),
+            )
+        assert "another client has changed" in json.load(refusal.value)["message"]
+        offset = {
+            "sequence": time_ms * 1000,
+            "power_w": 2_000_000,
+            "issued_at_ms": time_ms,
+            "lifetime_ms": 30_000,
+            "gateway_mask": 0b1,
+        }
+        request = sign_command(
+            key, "setpoint", status["fleet_id"], offset, is_offset=True
+        )
+        fleet.fetch_path("/v1/setpoints", request)
+        fleet.wait_for_power(1_300_000)
+        assert b"recovery_power_watts 300000" in fleet.fetch_path("/metrics")
 
 
 def test_independently_signed_commands_are_delivered(tmp_path: Path) -> None:

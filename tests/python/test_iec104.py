@@ -20,12 +20,12 @@ import pytest
 from running_fleet import HOST, PORT_COUNT, Fleet, run_fleet, wait_until
 
 GLOBAL_COMMON_ADDRESS = 0xFFFF
-SETPOINT, UNKNOWN_SETPOINT, STOP = 1, 2, 11
+SETPOINT, OFFSET, UNKNOWN_SETPOINT, STOP = 1, 2, 3, 11
 DELIVERED, AVAILABLE_DISCHARGE, AVAILABLE_CHARGE, COMMANDED, SHORTFALL, UNREACHABLE = (
     range(101, 107)
 )
 CIRCULATING, DISCHARGE_15_MIN, OUTCOME = 107, 108, 112
-MIN_AGE, MAX_AGE = 113, 114
+MIN_AGE, MAX_AGE, BASELINE, OFFSET_IN_FORCE, STORED = range(113, 118)
 HOLDS_COMMAND, IS_STOPPED, IS_REMOTE = 201, 202, 203
 OUTCOME_DELIVERED, OUTCOME_REFUSED, OUTCOME_UNKNOWN = 1, 2, 3
 FRAME_DELAY_S = 0.5
@@ -101,19 +101,28 @@ def get_station_port(fleet: Fleet) -> int:
     return fleet.first_port + PORT_COUNT - 1
 
 
+@contextmanager
+def run_station(fleet: Fleet, options: str) -> Iterator[None]:
+    port = get_station_port(fleet)
+    addresses = f"--listen {HOST}:{port} --metrics {HOST}:{port - 1}"
+    with fleet.start_command(f"iec104 {addresses} {options}"):
+        # The client backs off for many seconds after a refused connection.
+        wait_until("the station listens", lambda: is_listening(port))
+        yield
+
+
 @pytest.fixture
 def fleet(tmp_path: Path) -> Iterator[Fleet]:
-    with run_fleet(tmp_path) as fleet:
-        port = get_station_port(fleet)
-        options = f"--listen {HOST}:{port} --metrics {HOST}:{port - 1} --hold 10min"
-        with fleet.start_command(f"iec104 {options}"):
-            # The client backs off for many seconds after a refused connection.
-            wait_until("the station listens", lambda: is_listening(port))
-            yield fleet
+    with run_fleet(tmp_path) as fleet, run_station(fleet, "--hold 10min"):
+        yield fleet
 
 
 @contextmanager
-def connect_master(fleet: Fleet, setpoint_type: c104.Type) -> Iterator[Master]:
+def connect_master(
+    fleet: Fleet,
+    setpoint_type: c104.Type,
+    measurement_type: c104.Type = c104.Type.M_ME_NC_1,
+) -> Iterator[Master]:
     """The connection is on standby until `start_transfer`."""
     client = c104.Client(command_timeout_ms=10_000)
     connection = client.add_connection(
@@ -125,9 +134,10 @@ def connect_master(fleet: Fleet, setpoint_type: c104.Type) -> Iterator[Master]:
     station = connection.add_station(common_address=1)
     assert station is not None
     types = {
-        **dict.fromkeys([SETPOINT, UNKNOWN_SETPOINT], setpoint_type),
+        **dict.fromkeys([SETPOINT, OFFSET, UNKNOWN_SETPOINT], setpoint_type),
         STOP: c104.Type.C_SC_NA_1,
-        **dict.fromkeys(range(DELIVERED, MAX_AGE + 1), c104.Type.M_ME_NC_1),
+        **dict.fromkeys(range(DELIVERED, STORED + 1), measurement_type),
+        OUTCOME: c104.Type.M_ME_NC_1,
         **dict.fromkeys([HOLDS_COMMAND, IS_STOPPED, IS_REMOTE], c104.Type.M_SP_NA_1),
     }
     points = {
@@ -290,3 +300,47 @@ def test_master_switches_over_and_back_with_time_tagged_commands(fleet: Fleet) -
         main.points[SETPOINT].info = c104.ShortCmd(target=5.0, recorded_at=issued_at)
         assert not main.points[SETPOINT].transmit(cause=c104.Cot.ACTIVATION)
         main.wait_for_values({OUTCOME: OUTCOME_REFUSED})
+
+
+def test_offset_adds_to_the_schedule_and_measurements_have_their_time(
+    tmp_path: Path,
+) -> None:
+    with (
+        run_fleet(tmp_path) as fleet,
+        run_station(fleet, "--time-tags --hold 20s"),
+        connect_master(fleet, c104.Type.C_SE_TC_1, c104.Type.M_ME_TF_1) as master,
+    ):
+        fleet.import_schedule(power_mw=2)
+        master.start_transfer()
+        assert master.send_request(
+            INTERROGATION_TYPE, lambda: master.connection.interrogation(1)
+        )
+        master.wait_for_values({BASELINE: 2, DELIVERED: 2, OFFSET_IN_FORCE: 0})
+        # Among 6 sites the figure has steps of 8 points.
+        assert abs(master.points[STORED].value - 6) < 1.2
+        sent_at = datetime.datetime.now(datetime.UTC)
+        assert master.send_command(OFFSET, 0.5)
+        master.wait_for_values(
+            {BASELINE: 2, OFFSET_IN_FORCE: 0.5, COMMANDED: 2.5, DELIVERED: 2.5}
+        )
+        commanded_at, measured_at = (
+            master.points[address].recorded_at.astimezone(datetime.UTC)
+            for address in [COMMANDED, DELIVERED]
+        )
+        margin = datetime.timedelta(seconds=0.5)
+        assert (
+            sent_at - margin
+            < commanded_at
+            < datetime.datetime.now(datetime.UTC) + margin
+        )
+        # The tag is that of the oldest meter reading, which is over a second old.
+        assert (
+            sent_at - 10 * margin
+            < measured_at
+            < datetime.datetime.now(datetime.UTC) - margin
+        )
+        master.wait_for_values({OFFSET_IN_FORCE: 0, DELIVERED: 2})
+
+        assert master.send_command(SETPOINT, -1.0)
+        assert not master.send_command(OFFSET, 0.5)
+        master.wait_for_values({BASELINE: 2, DELIVERED: -1, OUTCOME: OUTCOME_REFUSED})

@@ -1,18 +1,46 @@
 //! The CSV file of `prices import`.
 
 use super::interval::find_first_interval;
-use super::layout::Layout;
-use crate::time_column::{TimeError, TimeOptions, is_time, parse_time_column};
+use crate::time_column::{
+    DateOrder, ENTSO_E_ZONES, Layout, TimeError, TimeOptions, TimedRow, read_timed_rows,
+};
 use nexbridge_settlement::gateway::PriceChange;
 use nexbridge_settlement::{Price, Schedule};
 use nexbridge_tables::FileError;
-use nexbridge_tables::table::{Columns, Row, read_columns};
+use nexbridge_tables::table::{Columns, Row};
 use nexbridge_types::manifest::MAX_PRICE_MICROS_PER_KWH;
 use std::collections::BTreeMap;
 use std::path::Path;
 
 /// A year of 5-minute prices.
 const MAX_ROW_COUNT: usize = 110_000;
+
+/// The names without `per` are those of headers such as `Price/MWh`.
+const OWN_COLUMNS: &[&str] = &[
+    "price_per_mwh",
+    "price_per_kwh",
+    "price_mwh",
+    "price_kwh",
+    "throughput_price_per_mwh",
+    "throughput_price_per_kwh",
+    "throughput_price_mwh",
+    "throughput_price_kwh",
+];
+
+/// This product's own, those of ENTSO-E, and that of PJM's Data Miner.
+fn list_layouts() -> Vec<Layout> {
+    let mut layouts = vec![Layout::new(&["start_time"], OWN_COLUMNS)];
+    layouts
+        .extend(ENTSO_E_ZONES.map(|zone| Layout::from_entso_e(zone, &["day_ahead_price_eur_mwh"])));
+    layouts.push(Layout {
+        conventions: Some(("UTC0", DateOrder::MonthFirst)),
+        ..Layout::new(
+            &["datetime_beginning_utc"],
+            &["total_lmp_da", "total_lmp_rt"],
+        )
+    });
+    layouts
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum PriceKind {
@@ -75,44 +103,43 @@ pub fn read_price_file(
     schedule: Schedule,
     options: &TimeOptions,
 ) -> Result<Vec<PriceChange>, FileError> {
-    let layout = Layout::detect(path)?;
+    let layout = Layout::detect(path, &list_layouts())?;
     let (columns, time_column) = (layout.columns, layout.get_time_column());
-    let texts = read_columns(path, columns, MAX_ROW_COUNT, |row| {
-        Ok(row.get_text(time_column).to_owned())
-    })?;
-    let mut times = parse_time_column(&texts, &layout.complete_options(options)).into_iter();
     let (mut rows, mut late_lines) = (BTreeMap::new(), Vec::new());
-    read_columns(path, columns, MAX_ROW_COUNT, |row| {
-        if rows.is_empty() {
-            row.check_title(is_time)?;
-        }
-        let energy_price = parse_price_cell(row, columns, PriceKind::Energy)?;
-        let throughput_price = parse_price_cell(row, columns, PriceKind::Throughput)?;
-        let time = match times.next() {
-            Some(Ok(time)) => time,
-            // A list of 24 hours a day has an empty row for the hour that daylight saving time skips.
-            Some(Err(TimeError::Skipped)) if energy_price.or(throughput_price).is_none() => {
-                return Ok(());
+    read_timed_rows(
+        path,
+        layout,
+        &[],
+        MAX_ROW_COUNT,
+        options,
+        |TimedRow { row, start, .. }| {
+            let energy_price = parse_price_cell(row, columns, PriceKind::Energy)?;
+            let throughput_price = parse_price_cell(row, columns, PriceKind::Throughput)?;
+            let time = match start {
+                Ok(time) => time,
+                // A list of 24 hours a day has an empty row for the hour that daylight saving time skips.
+                Err(TimeError::Skipped) if energy_price.or(throughput_price).is_none() => {
+                    return Ok(());
+                }
+                Err(error) => return Err(row.reject_value(time_column, error)),
+            };
+            let change = PriceChange {
+                first_interval: find_first_interval(schedule, time)
+                    .map_err(|reason| row.reject_value(time_column, reason))?,
+                energy_price,
+                throughput_price,
+            };
+            if schedule.origin < time && time < schedule.get_start_time(change.first_interval) {
+                late_lines.push(row.line);
             }
-            Some(Err(error)) => return Err(row.reject_value(time_column, error)),
-            None => return Err(row.build_error("the file has changed while it was read")),
-        };
-        let change = PriceChange {
-            first_interval: find_first_interval(schedule, time)
-                .map_err(|reason| row.reject_value(time_column, reason))?,
-            energy_price,
-            throughput_price,
-        };
-        if schedule.origin < time && time < schedule.get_start_time(change.first_interval) {
-            late_lines.push(row.line);
-        }
-        match rows.insert(time, (row.line, change)) {
-            Some((line, other)) if other != change => {
-                Err(row.reject_value(time_column, format!("has other prices in line {line}")))
+            match rows.insert(time, (row.line, change)) {
+                Some((line, other)) if other != change => {
+                    Err(row.reject_value(time_column, format!("has other prices in line {line}")))
+                }
+                _ => Ok(()),
             }
-            _ => Ok(()),
-        }
-    })?;
+        },
+    )?;
     if let [first_line, ..] = late_lines[..] {
         log::warn!(
             "{} of the rows, first line {first_line}, start within an interval of {} s, and apply only from the next one",

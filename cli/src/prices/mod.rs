@@ -2,7 +2,6 @@
 
 mod file;
 mod interval;
-mod layout;
 
 use crate::time_column::{TimeOptions, parse_time_argument};
 use anyhow::{Context, Result, ensure};

@@ -51,7 +51,7 @@ pub struct Arguments {
     /// With --random-faults, also list and save the seeds that break only the bound on a fault's cost
     #[arg(long, requires = "random_faults")]
     list_fault_cost: bool,
-    /// With --random-faults, give stops, releases and setpoints from many clients, change keys, and set clocks wrong
+    /// With --random-faults, give stops, releases, setpoints and schedules from many clients, change keys, and set clocks wrong
     #[arg(long, requires = "random_faults", conflicts_with_all = ["settlement", "large_fleets", "inverters", "output"])]
     commands: bool,
     /// With --random-faults, set, lower, raise and clear a cap on circulating power, with ideal or imperfect inverters
@@ -63,6 +63,9 @@ pub struct Arguments {
     /// With --random-faults, draw nested zones, and lower, raise and clear their limits
     #[arg(long, requires = "random_faults", conflicts_with_all = ["settlement", "large_fleets", "inverters", "commands", "limits", "diffuse", "relinks"])]
     zones: bool,
+    /// With --random-faults, run a schedule whose steps meet the faults, with the setpoints as offsets
+    #[arg(long, requires = "random_faults", conflicts_with_all = ["settlement", "large_fleets", "inverters", "commands", "limits", "diffuse", "relinks", "zones"])]
+    schedule: bool,
     /// The outcome does not depend on it [default: one per core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
@@ -105,6 +108,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Campaign::Commands
     } else if arguments.zones {
         Campaign::Zones
+    } else if arguments.schedule {
+        Campaign::Schedule
     } else if arguments.limits {
         Campaign::Limits
     } else if arguments.inverters {

@@ -3,8 +3,11 @@
 mod period;
 mod repeated_hour;
 mod spelling;
+mod table;
 #[cfg(test)]
 mod tests;
+
+pub use table::{ENTSO_E_ZONES, Layout, TimedRow, read_timed_rows};
 
 use jiff::tz::TimeZone;
 use nexbridge_types::FleetTime;
@@ -42,6 +45,7 @@ pub enum TimeError {
     InvalidZone(&'static str),
     Skipped,
     Repeated,
+    EarlyEnd,
 }
 
 impl fmt::Display for TimeError {
@@ -54,6 +58,7 @@ impl fmt::Display for TimeError {
             Self::MissingZone => "has no UTC offset; append one such as Z or +01:00, or pass --time-zone",
             Self::OtherAbbreviation => "has an abbreviation that the time zone does not have at that time",
             Self::InvalidZone(reason) => reason,
+            Self::EarlyEnd => "is not after its start",
             Self::Skipped => "does not exist in that time zone",
             Self::Repeated => "occurs twice in that time zone; append its UTC offset or the zone's abbreviation, or list both hours in order",
         })
@@ -67,16 +72,13 @@ pub fn parse_time_argument(text: &str, options: &TimeOptions) -> Result<FleetTim
 }
 
 /// Returns one result for each of `texts`, which are a column in the file's order. A period stands for its start.
-pub fn parse_time_column(
-    texts: &[String],
-    options: &TimeOptions,
-) -> Vec<Result<FleetTime, TimeError>> {
+fn parse_time_column(texts: &[String], options: &TimeOptions) -> Vec<Result<FleetTime, TimeError>> {
     let conventions = Conventions::from_column(texts, options);
     let starts = texts.iter().map(|text| parse_start_time(text, conventions));
     resolve_repeated_times(&Vec::from_iter(starts))
 }
 
 /// Whether `text` has the form of a time, even if it lacks a zone or the order of day and month.
-pub fn is_time(text: &str) -> bool {
+fn is_time(text: &str) -> bool {
     parse_time_argument(text, &TimeOptions::default()) != Err(TimeError::Malformed)
 }

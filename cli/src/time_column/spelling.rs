@@ -6,6 +6,7 @@ use super::{DateOrder, TimeError, TimeOptions};
 use jiff::Timestamp;
 use jiff::civil::{Date, DateTime, Time};
 use jiff::fmt::strtime::BrokenDownTime;
+use jiff::fmt::temporal::Pieces;
 use jiff::tz::TimeZone;
 use nexbridge_api::quantity::find_named_zone;
 use nexbridge_types::FleetTime;
@@ -73,11 +74,15 @@ fn split_abbreviation(text: &str) -> (&str, Option<&str>) {
     (time_text.trim_end(), Some(word))
 }
 
+fn split_period(text: &str) -> Option<(&str, &str)> {
+    let period = (PERIOD_SEPARATORS.iter()).find_map(|separator| text.split_once(separator));
+    period.filter(|(start, _)| start.contains(':'))
+}
+
 /// Returns the time or the start of the period that `text` is, and its abbreviation. That of a period's end applies
 /// only if it names UTC, because the offset may change within the period.
 fn split_start(text: &str) -> (&str, Option<&str>) {
-    let period = (PERIOD_SEPARATORS.iter()).find_map(|separator| text.split_once(separator));
-    let Some((start_text, end_text)) = period.filter(|(start, _)| start.contains(':')) else {
+    let Some((start_text, end_text)) = split_period(text) else {
         return split_abbreviation(text);
     };
     let (start_text, abbreviation) = split_abbreviation(start_text);
@@ -170,22 +175,90 @@ fn resolve_local_time(
     })
 }
 
-pub(super) fn parse_start_time(
+/// Returns `text` in ISO 8601, and what follows a hyphen without spaces if that ends a period.
+fn split_iso_period(
     text: &str,
     conventions: Conventions,
-) -> Result<Candidates, TimeError> {
-    let (text, abbreviation) = split_start(text);
-    let mut text = convert_to_iso(text, conventions.date_order)?;
+) -> Result<(String, Option<String>), TimeError> {
+    let text = convert_to_iso(text, conventions.date_order)?;
     let suffix = match classify_suffix(&text, conventions.zone) {
         Some(Suffix::Ambiguous(_)) => Some(conventions.suffix.ok_or(TimeError::AmbiguousPeriod)?),
         // The zone has that offset, but so may the end of one period of a day.
         Some(Suffix::Offset) => conventions.suffix.or(Some(Suffix::Offset)),
         suffix => suffix,
     };
-    if suffix == Some(Suffix::PeriodEnd) {
-        text.truncate(text.rfind('-').expect("a suffix starts with a hyphen"));
+    match text
+        .rsplit_once('-')
+        .filter(|_| suffix == Some(Suffix::PeriodEnd))
+    {
+        Some((start, end)) => Ok((start.into(), Some(end.into()))),
+        None => Ok((text, None)),
     }
-    let named_zone = find_named_zone(&text).map_err(TimeError::InvalidZone)?;
+}
+
+pub(super) fn parse_start_time(
+    text: &str,
+    conventions: Conventions,
+) -> Result<Candidates, TimeError> {
+    let (text, abbreviation) = split_start(text);
+    resolve_iso_time(
+        &split_iso_period(text, conventions)?.0,
+        abbreviation,
+        conventions,
+    )
+}
+
+/// Returns the end of the period `text`, or else `end_text`. An end without a date is the next such time after `start`.
+pub(super) fn parse_end_time(
+    text: &str,
+    end_text: Option<&str>,
+    start: FleetTime,
+    conventions: Conventions,
+) -> Result<Option<FleetTime>, TimeError> {
+    let (start_text, start_abbreviation) = split_start(text);
+    let (start_iso, suffix) = split_iso_period(start_text, conventions)?;
+    let period_end = split_period(text).map(|(_, end)| end);
+    let Some((end_text, abbreviation)) =
+        (end_text.or(period_end).or(suffix.as_deref())).map(split_abbreviation)
+    else {
+        return Ok(None);
+    };
+    let abbreviation =
+        abbreviation.or(start_abbreviation.filter(|word| UTC_ABBREVIATIONS.contains(word)));
+    let resolve_end = |iso: &str| match resolve_iso_time(iso, abbreviation, conventions) {
+        Ok(end) => Ok([end.earlier, end.later]
+            .into_iter()
+            .find(|end| *end > start)
+            .map(Some)),
+        // The period ends where daylight saving time starts, and so where the next row does.
+        Err(TimeError::Skipped) => Ok(Some(None)),
+        Err(error) => Err(error),
+    };
+    let clock_text = end_text
+        .strip_prefix("24:")
+        .map_or(end_text.into(), |rest| format!("00:{rest}"));
+    let Some(time) =
+        (TIME_FORMATS.iter()).find_map(|format| Time::strptime(format, &clock_text).ok())
+    else {
+        return resolve_end(&convert_to_iso(end_text, conventions.date_order)?)?
+            .ok_or(TimeError::EarlyEnd);
+    };
+    let pieces = Pieces::parse(&start_iso)
+        .map_err(|_| TimeError::Malformed)?
+        .with_time(time);
+    if let Some(end) = resolve_end(&pieces.to_string())? {
+        return Ok(end);
+    }
+    let next_date = pieces.date().tomorrow().map_err(|_| TimeError::Malformed)?;
+    resolve_end(&pieces.with_date(next_date).to_string())?.ok_or(TimeError::EarlyEnd)
+}
+
+fn resolve_iso_time(
+    text: &str,
+    abbreviation: Option<&str>,
+    conventions: Conventions,
+) -> Result<Candidates, TimeError> {
+    let named_zone = find_named_zone(text).map_err(TimeError::InvalidZone)?;
     if let Ok(time) = text.parse().map(convert_to_fleet_time) {
         return Ok(Candidates {
             earlier: time,

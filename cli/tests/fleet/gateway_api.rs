@@ -58,6 +58,7 @@ fn sign_setpoint(fleet: &TestFleet, age_ms: u64) -> String {
         gateways: parameters.gateways,
         operator_key: parameters.operator_keys[0],
         is_remote: false,
+        is_offset: false,
     };
     let secret = read_secret_key(&directory.get_operator_key_path()).unwrap();
     serde_json::to_string(&SetpointRequest::from(&Signed::new(setpoint, &secret))).unwrap()

@@ -16,6 +16,7 @@ mod mesh_changes;
 mod owner;
 mod pool;
 mod prices;
+mod schedule;
 mod setpoints;
 mod station;
 mod status;

@@ -26,6 +26,7 @@ impl IntoResponse for ErrorResponse {
             | RefusalCode::StaleTime
             | RefusalCode::StaleGateways
             | RefusalCode::ManualControl
+            | RefusalCode::Overridden
             | RefusalCode::TooManyLimits
             | RefusalCode::Stopped => StatusCode::CONFLICT,
             RefusalCode::RateLimited => StatusCode::TOO_MANY_REQUESTS,

@@ -1,6 +1,7 @@
 //! The JSON bodies of the HTTP API. Positive power means discharge. Times that end in `_ms` are
 //! milliseconds since the Unix epoch on the fleet clock, unless they are durations.
 
+pub mod baseline;
 mod control;
 mod error_response;
 mod host;
@@ -44,9 +45,12 @@ define_request! {
         /// Bit `i` is gateway `g<i>`. The component with a majority of these delivers the command.
         /// Must equal the status's `gateway_mask`, unless `overrides_gateways` is true.
         gateway_mask: u16 => gateways,
-        /// Whether it is that of a remote client, which a manual setpoint locks out. If true, the signed bytes end with the byte 1.
+        /// Whether it is that of a remote client, which a manual setpoint locks out.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_remote: bool => is_remote,
+        /// Whether `power_w` adds to the schedule and the recovery. It is refused while a plain setpoint holds.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_offset: bool => is_offset,
     }
     unsigned {
         /// Whether the operator has chosen a subset of the manifest's gateways. It is not signed.
@@ -242,8 +246,17 @@ pub struct Status {
     pub setpoint: Option<ActiveSetpoint>,
     /// The fleet time in microseconds that the sequence of a new command must exceed.
     pub highest_sequence: u64,
-    /// The unclamped command, or 0 without an unexpired setpoint.
+    /// The unclamped command, or 0 without one.
     pub commanded_w: i64,
+    /// The parts of `commanded_w`.
+    #[serde(default)]
+    pub layers: baseline::CommandLayers,
+    /// The schedule and the charge target. Null if the fleet has never had either.
+    #[serde(default)]
+    pub baseline: Option<baseline::BaselineSummary>,
+    /// The energy in the batteries that are in service. It is rounded so that it shows no single site's.
+    #[serde(default)]
+    pub stored_wh: Option<i64>,
     /// Summed metered power of the reachable sites.
     pub delivered_w: Option<i64>,
     /// The unclamped command that was in force when `delivered_w` was measured, minus `delivered_w`.
@@ -344,7 +357,7 @@ impl Status {
         if let Some(newest) = newest.filter(|_| best.stop.is_none()) {
             status.setpoint.clone_from(&newest.setpoint);
             status.highest_sequence = best.highest_sequence.max(newest.highest_sequence);
-            status.commanded_w = newest.commanded_w;
+            (status.commanded_w, status.layers) = (newest.commanded_w, newest.layers);
             status.shortfall_w =
                 (best.delivered_w).map(|power_w| newest.commanded_w.saturating_sub(power_w));
         }
@@ -428,6 +441,7 @@ pub enum EventKind {
     BalancingUncapped,
     ControlChanged,
     FleetTimeChanged,
+    BaselineChanged,
 }
 
 /// An entry of the gateway's stored event log.

@@ -6,6 +6,7 @@
 use super::ClientError;
 use super::gateway_reports::{ClockSample, GatewayReport, GatewayReports};
 use super::receipt::OperatorKeys;
+use nexbridge_api::baseline::BaselineRequest;
 use nexbridge_api::{
     Acknowledgement, AnchorRequest, HandBackRequest, OperatorRequest, Refusal, RefusalCode,
     ReleaseRequest, SetpointRequest, Status, StopRequest, Ticket,
@@ -13,14 +14,16 @@ use nexbridge_api::{
 use nexbridge_commands::{
     AnchorOrder, CONCURRENCY_WINDOW_MS, HandBack, OrderId, Release, StopOrder,
 };
+use nexbridge_types::baseline::BaselineOrder;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{
     FleetParameters, FleetTime, GatewaySet, Instant, MeshTime, Power, SecretKey, Setpoint, Signed,
 };
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum Command {
     Setpoint {
         power: Power,
@@ -29,6 +32,8 @@ pub(super) enum Command {
     Stop,
     Release,
     HandBack,
+    /// The issuer sets its `fleet_id`, `sequence` and `operator_key`.
+    Baseline(Arc<BaselineOrder>),
     /// `fleet_time` is the UTC at which the command was given.
     SetTime {
         fleet_time: FleetTime,
@@ -130,6 +135,7 @@ impl Issuer {
         now: Instant,
         clock: ClockSample,
         (power, expires_at): (Power, Instant),
+        is_offset: bool,
         rank: u64,
     ) -> SignedRequest {
         let setpoint = Setpoint {
@@ -144,6 +150,7 @@ impl Issuer {
             gateways: self.get_gateways(),
             operator_key: self.operator_key,
             is_remote: self.is_remote,
+            is_offset,
         };
         let request = SetpointRequest {
             overrides_gateways: self.named_gateways.is_some(),
@@ -162,6 +169,16 @@ impl Issuer {
             operator_key: self.operator_key,
         };
         self.sign_request::<HandBackRequest>(rank, order)
+    }
+
+    pub fn sign_baseline(&self, order: &BaselineOrder, rank: u64) -> SignedRequest {
+        let order = BaselineOrder {
+            fleet_id: self.fleet_id,
+            sequence: rank.max(order.replaced_sequence.saturating_add(1)),
+            operator_key: self.operator_key,
+            ..order.clone()
+        };
+        self.sign_request::<BaselineRequest>(order.sequence, order)
     }
 
     pub fn sign_anchor(&self, mesh_time: MeshTime, fleet_time: FleetTime) -> SignedRequest {

@@ -1,5 +1,6 @@
 //! Blocking clients of the HTTP API. Do not call them from an asynchronous task.
 
+mod baseline;
 mod environment;
 mod gateway_reports;
 mod hold;
@@ -15,6 +16,7 @@ mod settlement;
 mod tests;
 mod transmission;
 
+pub use baseline::{BaselineEdit, UnverifiedBaselineError, edit_baseline};
 pub use environment::{Environment, Reply};
 pub use hold::{Hold, HoldEnd, RENEWAL_INTERVAL};
 pub use limits::{LimitClient, LimitSigner, select_replaced_limits};

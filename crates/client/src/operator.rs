@@ -8,6 +8,7 @@ use super::issuer::{Command, Issuer};
 use super::transmission::{CommandOrigin, Transmission, Transmitter};
 use super::{ClientError, GatewayClient, Receipt};
 use nexbridge_api::Status;
+use nexbridge_types::baseline::BaselineOrder;
 use nexbridge_types::{FleetParameters, FleetTime, GatewaySet, Instant, Power, SecretKey};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -141,6 +142,7 @@ impl OperatorClient<()> {
             environment,
             issuer: Arc::new(Mutex::new(issuer)),
             source: "nexbridge".into(),
+            is_offset: false,
         };
         Self {
             client: (),
@@ -154,6 +156,13 @@ impl<C: Clone> OperatorClient<C> {
     pub fn with_source(&self, source: &str) -> Self {
         let mut operator = self.clone();
         operator.transmitter.source = source.escape_default().to_string().into();
+        operator
+    }
+
+    /// Returns a clone whose setpoints add to the baseline if `is_offset`, and otherwise override it.
+    pub fn with_offsets(&self, is_offset: bool) -> Self {
+        let mut operator = self.clone();
+        operator.transmitter.is_offset = is_offset;
         operator
     }
 
@@ -201,6 +210,11 @@ impl<C: Clone> OperatorClient<C> {
     /// Lets the remote clients command the power again. The setpoint in force stays until they do.
     pub fn submit_hand_back(&self) -> Submission<C> {
         self.start_setting(Command::HandBack)
+    }
+
+    /// Replaces the schedule and the charge target with those of `order`, which [`crate::edit_baseline`] returns.
+    pub fn submit_baseline(&self, order: BaselineOrder) -> Submission<C> {
+        self.start_setting(Command::Baseline(Arc::new(order)))
     }
 
     /// It replaces no earlier command of this client.
@@ -254,7 +268,7 @@ impl<C: Clone> OperatorClient<C> {
         });
         let transmission = Transmission {
             transmitter: self.transmitter.clone(),
-            command,
+            command: command.clone(),
             origin,
             is_renewal,
             receipts: sender,

@@ -1,4 +1,4 @@
-//! How a stop, a release, a hand-back and a new fleet time reach the gateways. None is signed twice.
+//! How a stop, a release, a hand-back, a baseline and a new fleet time reach the gateways. None is signed twice.
 
 use super::gateway_reports::ClockSample;
 use super::issuer::{Command, SignedRequest};
@@ -75,7 +75,9 @@ impl Transmission {
     pub(super) async fn send_order(self) {
         let request = match self.command {
             Command::Stop => Some(self.sign_stop()),
-            Command::SetTime { .. } | Command::HandBack => self.sign_setting().await,
+            Command::SetTime { .. } | Command::HandBack | Command::Baseline(_) => {
+                self.sign_setting().await
+            }
             _ => self.sign_release().await,
         };
         let Some(request) = request else {
@@ -109,6 +111,9 @@ impl Transmission {
             self.record_unsent(NO_TIME_REASON);
             return None;
         };
+        if let Command::Baseline(order) = &self.command {
+            return Some(issuer.sign_baseline(order, clock.compute_min_rank(now)));
+        }
         let Command::SetTime { fleet_time } = self.command else {
             let random_number = self.transmitter.environment.draw_random_number();
             let rank = issuer.compute_rank(now, clock, self.origin.given_at, 0, random_number);

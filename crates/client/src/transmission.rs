@@ -25,6 +25,8 @@ pub(super) struct Transmitter {
     pub environment: Arc<dyn Environment>,
     pub issuer: Arc<Mutex<Issuer>>,
     pub source: Arc<str>,
+    /// Whether its setpoints are offsets.
+    pub is_offset: bool,
 }
 
 impl Transmitter {
@@ -229,7 +231,13 @@ impl Transmission {
             issuer.record_own_rank(rank);
         }
         (self.receipts).send_modify(|receipt| receipt.sequence = rank);
-        Ok(issuer.sign_setpoint(now, clock, (power, expires_at), rank))
+        Ok(issuer.sign_setpoint(
+            now,
+            clock,
+            (power, expires_at),
+            self.transmitter.is_offset,
+            rank,
+        ))
     }
 
     /// Returns the `issued_by` of the last attempt.

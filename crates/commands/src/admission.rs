@@ -17,10 +17,14 @@ pub(crate) fn check_magnitudes(setpoint: &Setpoint, total_rating: Power) -> Resu
         let message = format!("lifetime_ms is {lifetime_ms}, expected at most {max_lifetime_ms}");
         return Err(Refusal::new(RefusalCode::InvalidRequest, message));
     }
-    if setpoint.power.0.saturating_abs() > total_rating.0.saturating_mul(MAX_RATING_MULTIPLE) {
+    check_power(setpoint.power, total_rating)
+}
+
+pub(crate) fn check_power(power: Power, total_rating: Power) -> Result<(), Refusal> {
+    if power.0.saturating_abs() > total_rating.0.saturating_mul(MAX_RATING_MULTIPLE) {
         let message = format!(
             "{} is more than {MAX_RATING_MULTIPLE} times the fleet's rating of {}",
-            format_quantity(setpoint.power.0, "W"),
+            format_quantity(power.0, "W"),
             format_quantity(total_rating.0, "W")
         );
         return Err(Refusal::new(RefusalCode::ExceedsRating, message));

@@ -63,6 +63,8 @@ pub enum RefusalCode {
     TooManyLimits,
     /// The setpoint has `is_remote`, and a manual one has taken control.
     ManualControl,
+    /// The setpoint has `is_offset`, and a plain one holds.
+    Overridden,
     RateLimited,
     /// The request's body did not arrive in time.
     Timeout,

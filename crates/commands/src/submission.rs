@@ -1,12 +1,13 @@
 //! What an operator's request must satisfy beyond its signed fields' validity, and what the answer may claim.
 
-use crate::admission::check_magnitudes;
+use crate::admission::{check_magnitudes, check_power};
 use crate::{
     Acknowledgement, AnchorOrder, CONCURRENCY_WINDOW_MS, HandBack, LimitOrder, MAX_COMMAND_AGE,
     MAX_LIMIT_COUNT, MAX_STOP_COUNT, OrderId, Refusal, RefusalCode, Release, StopOrder,
     StopService, StopSummary, Ticket, UnconfirmedOrder,
 };
-use nexbridge_protocol::{Node, SetpointStatus, StatedTime, is_rank_ahead};
+use nexbridge_protocol::{Node, SetpointError, SetpointStatus, StatedTime, is_rank_ahead};
+use nexbridge_types::baseline::{BaselineOrder, HeldBaseline};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{
     FleetParameters, FleetTime, GatewaySet, Instant, MeshTime, NodeId, RoundReport, Setpoint,
@@ -117,6 +118,10 @@ impl SubmissionContext<'_> {
             self.check_age(times.issued_at, time)?;
             check_lead(times.rank, time)?;
             self.check_rank(setpoint, times.rank, time)?;
+            if setpoint.is_offset && node.is_overridden(self.now) {
+                let message = SetpointError::Overridden.to_string();
+                return Err(Refusal::new(RefusalCode::Overridden, message));
+            }
         }
         Ok(times)
     }
@@ -171,6 +176,38 @@ impl SubmissionContext<'_> {
             return Err(Refusal::new(RefusalCode::InvalidRequest, message));
         }
         self.check_age(order.mesh_time, time)
+    }
+
+    /// The order never expires, so a gateway that is cut off takes none: it could take effect hours later.
+    pub fn check_baseline(
+        &self,
+        order: &BaselineOrder,
+        held: &HeldBaseline,
+    ) -> Result<(), Refusal> {
+        // The mesh often delivers another gateway's copy first.
+        if (held.order.as_ref()).is_some_and(|held| held.value == *order) {
+            return Ok(());
+        }
+        let powers = order.schedule.0.iter().map(|step| step.power);
+        for power in powers.chain(order.charge_target.map(|target| target.max_power)) {
+            check_power(power, self.parameters.total_rating)?;
+        }
+        let time = self.get_usable_time(self.parameters.gateways)?;
+        if !self.has_quorum(self.parameters.gateways) {
+            let message = "a schedule needs a gateway majority, and this gateway reaches none";
+            return Err(Refusal::new(RefusalCode::Unavailable, message));
+        }
+        self.check_age(MeshTime::from_rank(order.sequence), time)?;
+        let message = if held.highest_sequence > order.replaced_sequence {
+            "another client has changed the schedule or the charge target meanwhile"
+        } else if order.sequence <= order.replaced_sequence {
+            "sequence must exceed replaced_sequence"
+        } else if order.release_rank > self.stops.state.sequence {
+            "release_rank exceeds that of this gateway's newest release"
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::new(RefusalCode::StaleSequence, message))
     }
 
     /// Neither a clock, nor the setpoints' sequence, nor their rate can keep a stop out.

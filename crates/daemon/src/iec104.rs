@@ -26,6 +26,9 @@ pub struct Arguments {
     /// Refuse a command that has not been selected first
     #[arg(long)]
     require_select: bool,
+    /// Send measurements as M_ME_TF_1, with the UTC at which they were taken
+    #[arg(long)]
+    time_tags: bool,
     /// Serve Prometheus metrics at /metrics on this address, without authentication
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
@@ -42,6 +45,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         hold: arguments.hold,
         max_command_age: arguments.max_command_age,
         requires_selection: arguments.require_select,
+        has_time_tags: arguments.time_tags,
         metrics_address: arguments.metrics,
     };
     run_station(options, operator)?;

@@ -25,6 +25,7 @@ mod offer;
 pub mod plan;
 mod quantity;
 pub mod ratio_lanes;
+mod recovery;
 mod schedule;
 mod slew;
 mod sustain;
@@ -46,6 +47,7 @@ pub use offer::{
     STATUS_LANES, UNBALANCED_COUNT_LANE, list_lane_indexes,
 };
 pub use quantity::OfferQuantity;
+pub use recovery::{RoundedMean, round_mean_percent};
 pub use schedule::Schedule;
 pub use sustain::{compute_noise_bound, discount_sustainable_power};
 pub use timing::{INSTANT_MARGIN, LeaseTiming, MAX_TRANSIENT};

@@ -56,6 +56,28 @@ function showZones({ zones, zone_count: count }) {
   getElement("#zone-note").textContent = count > zones.length ? `First ${zones.length} of ${count}` : `${count}`;
 }
 
+/** That of the newest status. */
+let fleetTimeMs = 0;
+
+/**
+ * Lists the running step and the later ones.
+ * @param {{order: {steps: {starts_at_ms: number, power_w: number, ramp_w_per_min: number}[]} | null}} baseline
+ */
+function showSteps({ order }) {
+  const all = order?.steps ?? [];
+  const steps = all.filter((_, index) => (all[index + 1] ?? all[index]).starts_at_ms > fleetTimeMs);
+  const rows = steps
+    .slice(0, MAX_ROW_COUNT)
+    .map((step) => [
+      formatTime(step.starts_at_ms),
+      formatQuantity(step.power_w, "W"),
+      step.ramp_w_per_min ? `${formatQuantity(step.ramp_w_per_min, "W")}/min` : "–",
+    ]);
+  showRows("#steps", rows);
+  const summary = steps.length > rows.length ? `First ${rows.length} of ${steps.length} steps` : "";
+  getElement("#step-note").textContent = steps.length ? summary : "None";
+}
+
 /** @param {LogEvent[]} events */
 function showEvents(events) {
   showRows("#events", events.map((event) => [formatTime(event.time_ms), event.message]).reverse());
@@ -91,6 +113,7 @@ pollResource({
   getPeriodMs: () => 500,
   handleBody: (/** @type {import("./status.js").Status} */ status) => {
     historyTimeMs = Date.now() - 1000 * status.history_lag_s;
+    fleetTimeMs = status.fleet_time_ms;
     showStatus(status);
   },
   handleStale: () => showStatus(null),
@@ -114,6 +137,7 @@ pollResource({
   handleBody: showOutages,
   handleStale: () => (getElement("#outage-note").textContent = ""),
 });
+pollResource({ selector: "#step-list", getPath: () => "v1/baseline", getPeriodMs: () => 2_000, handleBody: showSteps });
 pollResource({
   selector: "#zone-list",
   getPath: () => `v1/zones?limit=${MAX_ZONE_COUNT}`,

@@ -14,6 +14,10 @@ import { getElement } from "./poll.js";
  * @property {{expires_in_ms: number} | null} setpoint
  * @property {"remote" | "manual"} control
  * @property {number} commanded_w
+ * @property {Record<"schedule_w" | "recovery_w" | "offset_w" | "override_w", number | null>} layers
+ * @property {Baseline | null} baseline
+ * @property {number | null} stored_wh
+ * @property {number} fleet_time_ms
  * @property {number | null} delivered_w
  * @property {number | null} shortfall_w
  * @property {boolean} is_shortfall_persistent
@@ -42,6 +46,8 @@ import { getElement } from "./poll.js";
  * @property {{due_interval: number | null, saved_site_count: number, counted_site_count: number}} settlement
  * @property {{version: string, site_count: number}[]} versions
  */
+/** @typedef {{starts_at_ms: number, power_w: number}} Step */
+/** @typedef {{state: string, next_step: Step | null, next_recovery: Step | null, target_wh: number | null}} Baseline */
 /** @typedef {"" | "good" | "warning" | "critical"} Severity */
 
 const BALANCING_LIMITATIONS = {
@@ -96,6 +102,7 @@ export function showStatus(status) {
     formatAge(status),
   ].join(" · ");
   showCommand(status);
+  if (status.is_fresh) showBaseline(status);
   if (status.is_fresh) {
     showPower(status);
     showSites(status);
@@ -110,12 +117,40 @@ function formatAge({ age_s: ageS, min_age_s: minAgeS, max_age_s: maxAgeS }) {
 }
 
 /** @param {Status} status */
-function showCommand({ stop, setpoint, control, commanded_w: commandedW }) {
+function showCommand({ stop, setpoint, control, layers, commanded_w: commandedW }) {
   const suffix = control === "manual" ? ", manual control" : "";
   if (stop !== null) showTile("commanded", "Stopped", `Since ${formatTime(stop.issued_at_ms)} UTC`, "critical");
-  else if (setpoint === null) showTile("commanded", "None", `No unexpired setpoint${suffix}`);
-  else
-    showTile("commanded", formatPower(commandedW), `Valid for ${Math.ceil(setpoint.expires_in_ms / 1000)} s${suffix}`);
+  else if (setpoint !== null) {
+    const offset = layers.offset_w === null ? "" : `\nBaseline and an offset of ${formatPower(layers.offset_w)}`;
+    const validity = `Valid for ${Math.ceil(setpoint.expires_in_ms / 1000)} s`;
+    showTile("commanded", formatPower(commandedW), validity + suffix + offset);
+  } else if (layers.schedule_w !== null) showTile("commanded", formatPower(commandedW), `The baseline${suffix}`);
+  else showTile("commanded", "None", `No unexpired setpoint${suffix}`);
+}
+
+/** @type {Record<string, [string, string, Severity]>} */
+const BASELINE_STATES = {
+  starting: ["Starting", "", ""],
+  suspended: ["Suspended", "By a stop, until it is resumed", "critical"],
+  waiting_for_time: ["Waiting", "For the fleet time", "critical"],
+  lost: ["Lost", "Import the schedule again", "critical"],
+  ended: ["None", "No schedule or charge target", ""],
+};
+
+/** @param {Status} status */
+function showBaseline({ baseline, layers, stored_wh: storedWh }) {
+  const targetWh = baseline?.target_wh ?? null;
+  const target = targetWh === null ? "No charge target" : `Target of ${formatQuantity(targetWh, "Wh")}`;
+  showTile("stored", formatQuantity(storedWh, "Wh"), target);
+  if (baseline?.state !== "running") return showTile("baseline", ...BASELINE_STATES[baseline?.state ?? "ended"]);
+  const formatNext = (/** @type {Step | null} */ step) =>
+    step === null ? "" : `, ${formatPower(step.power_w)} from ${formatTime(step.starts_at_ms).slice(11)}`;
+  const lines = [
+    `Schedule ${formatPower(layers.schedule_w)}${formatNext(baseline.next_step)}`,
+    ...(targetWh === null ? [] : [`Recovery ${formatPower(layers.recovery_w)}${formatNext(baseline.next_recovery)}`]),
+    ...(layers.override_w === null ? [] : ["Overridden by a setpoint"]),
+  ];
+  showTile("baseline", formatPower((layers.schedule_w ?? 0) + (layers.recovery_w ?? 0)), lines.join("\n"));
 }
 
 /** @param {Status} status */

@@ -6,6 +6,7 @@ use jiff::tz::Offset;
 pub(super) mod type_id {
     pub const M_SP_NA_1: u8 = 1;
     pub const M_ME_NC_1: u8 = 13;
+    pub const M_ME_TF_1: u8 = 36;
     pub const C_SC_NA_1: u8 = 45;
     pub const C_SE_NC_1: u8 = 50;
     pub const C_SC_TA_1: u8 = 58;
@@ -95,6 +96,22 @@ impl Asdu {
             ..self.clone()
         }
     }
+}
+
+/// Returns the CP56Time2a of `time_ms` in UTC, which is flagged unless `is_valid`.
+pub(super) fn encode_time(time_ms: u64, is_valid: bool) -> [u8; 7] {
+    let timestamp = jiff::Timestamp::from_millisecond(time_ms as i64).unwrap_or_default();
+    let time = Offset::UTC.to_datetime(timestamp);
+    let [low, high] = (time.second() as u16 * 1_000 + time.millisecond() as u16).to_le_bytes();
+    [
+        low,
+        high,
+        time.minute() as u8 | (u8::from(!is_valid) * TIME_INVALID_FLAG),
+        time.hour() as u8,
+        time.day() as u8,
+        time.month() as u8,
+        time.year().rem_euclid(100) as u8,
+    ]
 }
 
 /// Returns a CP56Time2a as milliseconds since the Unix epoch, taking it for UTC, or `None` if it is invalid.

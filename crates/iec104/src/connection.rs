@@ -72,7 +72,7 @@ pub(super) async fn serve_connection(
             let is_activation = session.is_activation(&request);
             let mut action =
                 session.handle_request(now, wall_time_ms, request, &snapshot.list_points(now));
-            if let Action::Execute(Command::Setpoint(_), request) = &action {
+            if let Action::Execute(Command::Setpoint(_) | Command::Offset(_), request) = &action {
                 let arrival = Arrival {
                     peer,
                     received_at: now,
@@ -161,7 +161,8 @@ fn execute_command(
 ) -> impl Future<Output = Vec<Asdu>> + use<> {
     let (mut submission, hold, name) = match command {
         Command::Stop => (operator.submit_stop(), None, "stop".into()),
-        Command::Setpoint(power) => {
+        Command::Setpoint(power) | Command::Offset(power) => {
+            let operator = operator.with_offsets(matches!(command, Command::Offset(_)));
             let hold = operator.start_delayed_hold(power, hold, given_at);
             (
                 hold.submission.clone(),

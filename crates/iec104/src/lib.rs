@@ -47,6 +47,8 @@ pub struct StationOptions {
     pub max_command_age: Duration,
     /// Whether to refuse an execution that follows no selection.
     pub requires_selection: bool,
+    /// Whether measurements have the time at which they were taken.
+    pub has_time_tags: bool,
 }
 
 struct Station {
@@ -88,9 +90,9 @@ pub fn run_station(options: StationOptions, operator: OperatorClient) -> Result<
     );
     operator.mark_as_remote();
     let station = Arc::new(Station {
+        snapshots: watch::Sender::new(Snapshot::new(options.has_time_tags)),
         options,
         operator,
-        snapshots: watch::Sender::default(),
         newest_arrival: Mutex::default(),
         metrics: StationMetrics::new()?,
     });

@@ -1,6 +1,6 @@
 //! The points that the station reports. `docs/iec104.md` lists them.
 
-use super::asdu::{Asdu, type_id};
+use super::asdu::{Asdu, encode_time, type_id};
 use nexbridge_api::{Control, Status};
 use nexbridge_client::Outcome;
 use nexbridge_types::Instant;
@@ -10,17 +10,29 @@ use std::ops::{Range, RangeInclusive};
 pub(super) const WATTS_PER_MEGAWATT: f64 = 1e6;
 const NOT_TOPICAL_FLAG: u8 = 0x40;
 const INVALID_FLAG: u8 = 0x80;
-const MEASUREMENT_ADDRESSES: RangeInclusive<u32> = 101..=114;
+const MEASUREMENT_ADDRESSES: RangeInclusive<u32> = 101..=117;
 const OUTCOME_ADDRESS: u32 = 112;
 const MIN_AGE_ADDRESS: u32 = 113;
 const MAX_AGE_ADDRESS: u32 = 114;
+/// The commanded power, the baseline, the offset and the ages are as of the status. All others come from its round.
+const STATUS_TIME_ADDRESSES: [u32; 5] = [104, MIN_AGE_ADDRESS, MAX_AGE_ADDRESS, 115, 116];
+/// So many time-tagged measurements fit an ASDU of 249 bytes.
+const MAX_OBJECT_COUNT: usize = 16;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub(super) struct Point {
     pub address: u32,
     type_id: u8,
     /// The value and the quality descriptor.
     elements: Vec<u8>,
+    time_tag: Option<[u8; 7]>,
+}
+
+/// A newer time tag alone is no change.
+impl PartialEq for Point {
+    fn eq(&self, other: &Self) -> bool {
+        (self.address, &self.elements) == (other.address, &other.elements)
+    }
 }
 
 /// What the station knows of the fleet.
@@ -28,6 +40,8 @@ pub(super) struct Point {
 pub(super) struct Snapshot {
     /// By address: the last value from a gateway with the majority, and whether the newest poll gave it.
     measurements: BTreeMap<u32, (f64, bool)>,
+    /// By address, the time of that value. `None` if the station sends no time tags.
+    time_tags: Option<BTreeMap<u32, [u8; 7]>>,
     /// From the request of the newest poll to its reply.
     pub exchange: Range<Instant>,
     holds_command: bool,
@@ -55,6 +69,7 @@ fn build_measurement(address: u32, value: Option<f64>, is_current: bool) -> Poin
         address,
         type_id: type_id::M_ME_NC_1,
         elements,
+        time_tag: None,
     }
 }
 
@@ -63,10 +78,11 @@ fn build_indication(address: u32, is_on: bool, is_current: bool) -> Point {
         address,
         type_id: type_id::M_SP_NA_1,
         elements: vec![u8::from(is_on) | get_quality(true, is_current)],
+        time_tag: None,
     }
 }
 
-fn list_measurements(status: &Status) -> [(u32, Option<f64>); 13] {
+fn list_measurements(status: &Status) -> [(u32, Option<f64>); 16] {
     let convert_power = |power_w: Option<i64>| Some(power_w? as f64 / WATTS_PER_MEGAWATT);
     let sustainable = &status.sustainable;
     [
@@ -83,10 +99,20 @@ fn list_measurements(status: &Status) -> [(u32, Option<f64>); 13] {
         (111, convert_power(sustainable.charge_60_min_w)),
         (MIN_AGE_ADDRESS, status.min_age_s),
         (MAX_AGE_ADDRESS, status.max_age_s),
+        (115, convert_power(Some(status.layers.compute_baseline_w()))),
+        (116, convert_power(status.layers.offset_w.or(Some(0)))),
+        (117, convert_power(status.stored_wh)),
     ]
 }
 
 impl Snapshot {
+    pub fn new(has_time_tags: bool) -> Self {
+        Self {
+            time_tags: has_time_tags.then(BTreeMap::new),
+            ..Self::default()
+        }
+    }
+
     /// `status` is `None` if no gateway has answered.
     pub fn apply_status(&mut self, status: Option<&Status>, exchange: Range<Instant>) {
         self.exchange = exchange;
@@ -98,9 +124,33 @@ impl Snapshot {
         for (_, is_current) in self.measurements.values_mut() {
             *is_current = false;
         }
-        let values = status.into_iter().flat_map(list_measurements);
-        (self.measurements)
-            .extend(values.filter_map(|(address, value)| Some((address, (value?, true)))));
+        let Some(status) = status else { return };
+        for (address, value) in list_measurements(status) {
+            let Some(value) = value else { continue };
+            self.measurements.insert(address, (value, true));
+            let age_s = (status.age_s).filter(|_| !STATUS_TIME_ADDRESSES.contains(&address));
+            let time_ms =
+                (status.fleet_time_ms).saturating_sub((age_s.unwrap_or(0.0) * 1e3) as u64);
+            if let Some(tags) = &mut self.time_tags {
+                tags.insert(address, encode_time(time_ms, status.clocks.is_anchored));
+            }
+        }
+    }
+
+    /// The outcome is the station's own state and no measurement, so it has no tag. A point without a value has an invalid one.
+    fn add_time_tag(&self, point: Point) -> Point {
+        match self
+            .time_tags
+            .as_ref()
+            .filter(|_| point.address != OUTCOME_ADDRESS)
+        {
+            Some(tags) => Point {
+                type_id: type_id::M_ME_TF_1,
+                time_tag: Some(*tags.get(&point.address).unwrap_or(&encode_time(0, false))),
+                ..point
+            },
+            None => point,
+        }
     }
 
     /// The ages are those at `now`. Points of one type are adjacent.
@@ -134,14 +184,16 @@ impl Snapshot {
             build_indication(202, self.is_stopped, self.holds_command),
             build_indication(203, is_remote, self.holds_command),
         ];
-        MEASUREMENT_ADDRESSES
-            .map(build_point)
-            .chain(indications)
-            .collect()
+        let mut points = Vec::from_iter(
+            MEASUREMENT_ADDRESSES.map(|address| self.add_time_tag(build_point(address))),
+        );
+        points.sort_by_key(|point| point.time_tag.is_none());
+        points.extend(indications);
+        points
     }
 }
 
-/// Returns one ASDU per type.
+/// Adjacent points of one type share an ASDU.
 pub(super) fn encode_points(
     points: &[Point],
     cause: u8,
@@ -157,11 +209,16 @@ pub(super) fn encode_points(
         originator,
         common_address,
         objects: (group.iter())
-            .flat_map(|point| [&point.address.to_le_bytes()[..3], &point.elements].concat())
+            .flat_map(|point| {
+                let time_tag = point.time_tag.as_slice().as_flattened();
+                [&point.address.to_le_bytes()[..3], &point.elements, time_tag].concat()
+            })
             .collect(),
     };
     let groups = points.chunk_by(|first, second| first.type_id == second.type_id);
-    groups.map(encode_group).collect()
+    (groups.flat_map(|group| group.chunks(MAX_OBJECT_COUNT)))
+        .map(encode_group)
+        .collect()
 }
 
 #[cfg(test)]
@@ -196,6 +253,37 @@ mod tests {
                 build_measurement(101, Some(3.0), false)
             );
         }
+    }
+
+    #[test]
+    fn time_tag_is_that_of_the_measurement_and_stays_with_an_outdated_value() {
+        let mut status = Status {
+            holds_command: true,
+            fleet_time_ms: 1_800_000_061_234,
+            age_s: Some(1.5),
+            delivered_w: Some(3_000_000),
+            ..Status::default()
+        };
+        status.clocks.is_anchored = true;
+        let mut snapshot = Snapshot::new(true);
+        snapshot.apply_status(Some(&status), Range::default());
+        snapshot.apply_status(None, Range::default());
+        let points = snapshot.list_points(Instant(0));
+        for (address, expected_ms) in [
+            (101, Some(1_800_000_059_734)),
+            (104, Some(1_800_000_061_234)),
+            (102, None),
+        ] {
+            let point = points
+                .iter()
+                .find(|point| point.address == address)
+                .unwrap();
+            assert_eq!(
+                crate::asdu::decode_time(&point.time_tag.unwrap()),
+                expected_ms
+            );
+        }
+        assert!((encode_points(&points, 3, 0, 1).iter()).all(|asdu| asdu.encode().len() <= 249));
     }
 
     #[test]

@@ -13,7 +13,7 @@ mod service_manager;
 mod signals;
 mod socket;
 mod state_file;
-mod stop;
+mod stored_service;
 mod udp;
 
 pub use background::build_background_executor;
@@ -25,5 +25,5 @@ pub use machine::LIMITS_FILE_NAME;
 pub use runtime::{Runtime, RuntimeOptions};
 pub use signals::list_termination_signals;
 pub use state_file::StateFile;
-pub use stop::StopHandle;
+pub use stored_service::{BaselineHandle, StopHandle};
 pub use udp::UdpPort;

@@ -7,7 +7,7 @@ use crate::machine::LocalMachine;
 use crate::service_manager::ServiceManager;
 use crate::signals::list_termination_signals;
 use crate::socket::MeshSocket;
-use crate::stop::StopHandle;
+use crate::stored_service::{BaselineHandle, StopHandle};
 use crate::{EventLoop, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -64,6 +64,7 @@ pub struct Runtime {
     signals: Signals,
     handle: RuntimeHandle,
     stop_handle: StopHandle,
+    baseline_handle: BaselineHandle,
     jobs: Receiver<Job>,
     listener_handler: Box<dyn FnMut()>,
     drain_handler: Option<Box<dyn FnOnce()>>,
@@ -85,7 +86,7 @@ impl Runtime {
     ) -> io::Result<Self> {
         let now = read_clock();
         let parameters = manifest.parameters.clone();
-        let is_gateway = manifest.member.id.is_gateway();
+        let id = manifest.member.id;
         let mut services: Vec<Box<dyn Service>> = Vec::new();
         if EventLog::is_enabled() {
             services.push(Box::new(EventLog {
@@ -99,9 +100,14 @@ impl Runtime {
             controller.get_device_mut().set_profile(profile);
         }
         let mut machine = LocalMachine::open(&mut node, &data_directory, clock_offset_path)?;
-        let stop_handle =
-            StopHandle::open(&data_directory, &parameters, is_gateway.then_some(secret));
+        let stop_handle = StopHandle::open(
+            &data_directory,
+            &parameters,
+            id.is_gateway().then_some(secret),
+        );
         services.push(Box::new(stop_handle.clone()));
+        let baseline_handle = BaselineHandle::open(&data_directory, &parameters, id);
+        services.push(Box::new(baseline_handle.clone()));
         let event_loop = EventLoop::start(now, node, &mut machine);
         let poll = Poll::new()?;
         let socket = MeshSocket::bind(listen, poll.registry(), SOCKET_TOKEN)?;
@@ -126,6 +132,7 @@ impl Runtime {
             signals,
             handle,
             stop_handle,
+            baseline_handle,
             jobs,
             listener_handler: Box::new(|| {}),
             drain_handler: None,
@@ -156,6 +163,10 @@ impl Runtime {
 
     pub fn get_stop_handle(&self) -> StopHandle {
         self.stop_handle.clone()
+    }
+
+    pub fn get_baseline_handle(&self) -> BaselineHandle {
+        self.baseline_handle.clone()
     }
 
     /// Makes the first SIGTERM call `handler` and drain the site before the loop ends, so that
@@ -218,6 +229,7 @@ impl Runtime {
             }
         }
         self.stop_handle.close_file();
+        self.baseline_handle.close_file();
         result
     }
 
@@ -281,7 +293,8 @@ impl Runtime {
 
     /// Whether the fleet does not rely on this site's power.
     fn is_idle(&mut self, now: Instant) -> bool {
-        self.event_loop.node.get_setpoint(now).is_none()
+        let node = &self.event_loop.node;
+        (node.get_setpoint(now).is_none() && node.get_commanded_power(now).is_none())
             || self
                 .event_loop
                 .node

@@ -1,10 +1,11 @@
 //! Turns the newest setpoint and the leases into the power of this node's battery.
 
+use crate::StatedTime;
 use crate::flood::Flood;
-use crate::wire::announcement::EpochId;
+use crate::wire::announcement::{EpochId, Operation, Statement};
 use nexbridge_dispatch::{
     Controller, FleetTotals, HOLD_COUNT, Hold, Lease, LeaseTimes, LeaseTiming, Offer, OfferRequest,
-    OwnHold, Schedule, Topic,
+    OwnHold, RoundedMean, Schedule, Topic,
 };
 use nexbridge_types::limit::LimitSet;
 use nexbridge_types::zone::ZoneQuery;
@@ -71,6 +72,8 @@ pub struct Command {
     pub has_outdated_manifest: bool,
     /// As the newest announcement states it.
     pub is_fleet_active: bool,
+    /// Whether that has [`Operation::PendingBaseline`].
+    pub is_baseline_pending: bool,
     pub limits: LimitSet,
     /// As the node's manifest states it.
     pub has_zones: bool,
@@ -95,6 +98,7 @@ impl Command {
             is_power_held: false,
             has_outdated_manifest: false,
             is_fleet_active: false,
+            is_baseline_pending: false,
             limits: LimitSet::default(),
             has_zones: false,
             newest_lease: None,
@@ -275,6 +279,9 @@ impl Command {
                 holds_command: lease.holds_command,
                 is_in_service: lease.offer.is_in_service(),
                 commanded_power,
+                stored_energy: (self.controller.is_none())
+                    .then(|| RoundedMean::new(&lease.totals, origin.membership_digest))
+                    .and_then(|mean| Some(mean?.to_stored_energy())),
                 ..lease.totals.build_report(target)
             }));
         }
@@ -293,6 +300,8 @@ impl Command {
         !self.is_power_held
             && !self.has_outdated_manifest
             && (self.flood.has_setpoint() || !self.is_fleet_active)
+            && (self.flood.is_active() || !self.is_baseline_pending)
+            && !self.flood.baseline.is_missing(self.flood.stop)
     }
 
     pub fn build_offer(
@@ -321,11 +330,51 @@ impl Command {
     /// Must follow every setpoint that `flood` accepts or drops.
     pub fn handle_setpoint(&mut self, now: Instant) {
         match &mut self.controller {
-            Some(controller) if self.flood.has_setpoint() => controller.handle_setpoint(now),
+            Some(controller) if self.flood.is_active() => controller.handle_setpoint(now),
             Some(controller) => controller.handle_stop(),
             None => {}
         }
         self.request_write(now);
+    }
+
+    /// For the initiator, whose clocks are `time` if it is a gateway.
+    pub fn decide_operation(&self, now: Instant, time: Option<StatedTime>) -> Operation {
+        let stop = self.flood.stop;
+        if stop.is_stopped {
+            return Operation::Stopped(stop.sequence);
+        }
+        let lease =
+            (self.newest_lease.as_ref()).filter(|held| held.has_quorum && now < held.get_end());
+        let mean = lease.and_then(|held| RoundedMean::new(&held.totals, held.membership_digest));
+        let baseline = &self.flood.baseline;
+        match time.and_then(|time| baseline.build_announcement(now, time, stop, mean)) {
+            Some(announced) => Operation::Baseline(announced),
+            None if baseline.activates_fleet(stop) => Operation::PendingBaseline,
+            None => Operation::SetpointsOnly,
+        }
+    }
+
+    /// Takes what a gateway's announcement states about the commands. `time` is this node's.
+    pub fn handle_gateway_statement(
+        &mut self,
+        now: Instant,
+        statement: &Statement,
+        time: Option<StatedTime>,
+    ) {
+        let (stop_sequence, baseline) = match statement.operation {
+            Operation::SetpointsOnly | Operation::PendingBaseline => (None, None),
+            Operation::Stopped(sequence) => (Some(sequence), None),
+            Operation::Baseline(baseline) => (None, Some(baseline)),
+        };
+        let flood = &mut self.flood;
+        flood.ranks.announced_lockout = statement.lockout;
+        flood.ranks.raise_floor(statement.floor, flood.get_time());
+        flood.ranks.confirm_rank(statement.floor, flood.get_time());
+        flood.baseline.handle_announcement(baseline, statement.time);
+        flood.baseline.update_power(now, time);
+        if std::mem::replace(&mut flood.announced_stop_sequence, stop_sequence) != stop_sequence {
+            self.handle_setpoint(now);
+        }
     }
 
     /// A stop returns the site to its state before the first setpoint, in which it writes 0 W. It stays
@@ -363,7 +412,12 @@ impl Command {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let expires_at = self.reported_result.map(|(_, expires_at)| expires_at);
-        expires_at.into_iter().chain(self.get_write_time()).min()
+        let times = [
+            expires_at,
+            self.get_write_time(),
+            self.flood.baseline.next_change_at,
+        ];
+        times.into_iter().flatten().min()
     }
 
     pub fn poll_event(&mut self) -> Option<ServiceEvent> {

@@ -1,9 +1,10 @@
 //! The newest signed setpoint, and its flooding to the neighbors.
 
+use crate::baseline::{Baseline, add_layers};
 use crate::ranks::{CommandState, ControlChange, Ranks, is_rank_ahead};
 use crate::wire::frame::Frame;
 use crate::wire::setpoint::{CompactSetpoint, SetpointId};
-use nexbridge_types::setpoint::{MAX_SETPOINT_LIFETIME_MS, MAX_SETPOINT_POWER};
+use nexbridge_types::setpoint::{MAX_SETPOINT_LIFETIME_MS, MAX_SETPOINT_POWER, SetpointFlags};
 use nexbridge_types::signed::{Signable, is_valid_signature};
 use nexbridge_types::{
     FleetParameters, GatewaySet, Instant, MeshTime, NodeId, Power, Setpoint, SetpointTimes, Signed,
@@ -21,6 +22,8 @@ pub enum SetpointError {
     InvalidSignature,
     #[error("a manual setpoint has taken control")]
     ManualControl,
+    #[error("a plain setpoint overrides the offsets while it holds")]
+    Overridden,
     #[error("a newer setpoint has superseded it")]
     Stale,
     #[error(
@@ -93,8 +96,9 @@ pub struct Flood {
     /// A reading of the mesh time, and when it was taken.
     pub clock: Option<(MeshTime, Instant)>,
     pub ranks: Ranks,
+    pub baseline: Baseline,
     has_dropped_setpoint: bool,
-    /// The results of `has_setpoint` and `get_commanded_power` that the controller has been told of.
+    /// The results of `is_active` and `get_commanded_power` that the controller has been told of.
     reported_effect: (bool, Option<Power>),
 }
 
@@ -168,11 +172,24 @@ impl Flood {
         self.ranks.state.control.max(change.unwrap_or_default())
     }
 
-    /// A gateway that was cut off may have taken such a setpoint without knowing of the manual one.
-    fn is_locked_out(&self, setpoint: &Setpoint, id: SetpointId) -> bool {
-        setpoint.is_remote
-            && self.ranks.is_manual_announced
-            && id.times.rank > self.ranks.get_floor(self.get_time())
+    /// For a gateway.
+    pub fn get_lockout(&self, now: Instant) -> SetpointFlags {
+        let is_overridden = (self.get_setpoint_in_force(now)).is_some_and(|held| !held.is_offset);
+        SetpointFlags::new(self.get_control().is_manual, is_overridden)
+    }
+
+    /// A gateway that was cut off may have taken such a setpoint without knowing of the one that locks it out.
+    fn check_lockout(&self, setpoint: &Setpoint, id: SetpointId) -> Result<(), SetpointError> {
+        let lockout = self.ranks.announced_lockout;
+        if id.times.rank <= self.ranks.get_floor(self.get_time()) {
+            Ok(())
+        } else if setpoint.is_remote && lockout.is_remote() {
+            Err(SetpointError::ManualControl)
+        } else if setpoint.is_offset && lockout.is_offset() {
+            Err(SetpointError::Overridden)
+        } else {
+            Ok(())
+        }
     }
 
     fn permits_newest(&self) -> bool {
@@ -186,9 +203,16 @@ impl Flood {
         self.permits_newest() && self.announced_stop_sequence < Some(self.stop.sequence)
     }
 
+    /// Whether the batteries follow a command, which may be 0 W, and balance.
+    pub fn is_active(&self) -> bool {
+        self.has_setpoint()
+            || (self.baseline.activates_fleet(self.stop)
+                && self.announced_stop_sequence < Some(self.stop.sequence))
+    }
+
     /// Returns whether the command has changed since the last call.
     pub fn take_clock_effect(&mut self, now: Instant) -> bool {
-        let effect = (self.has_setpoint(), self.get_commanded_power(now));
+        let effect = (self.is_active(), self.get_commanded_power(now));
         std::mem::replace(&mut self.reported_effect, effect) != effect
     }
 
@@ -213,11 +237,18 @@ impl Flood {
         })
     }
 
-    pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {
+    fn get_setpoint_in_force(&self, now: Instant) -> Option<&Setpoint> {
         self.newest
             .as_ref()
             .filter(|held| now < self.compute_expiry(held) && self.has_setpoint())
-            .map(|held| held.signed.value.power)
+            .map(|held| &held.signed.value)
+    }
+
+    pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {
+        add_layers(
+            self.baseline.get_power(self.stop),
+            self.get_setpoint_in_force(now),
+        )
     }
 
     /// The next time at which the command or its quorum changes by expiry.
@@ -279,9 +310,9 @@ impl Flood {
             return Err(SetpointError::OutOfRange);
         } else if !self.is_new(id) {
             return Err(SetpointError::Stale);
-        } else if self.is_locked_out(setpoint, id) {
-            return Err(SetpointError::ManualControl);
-        } else if !is_valid_signature(signed_bytes, signed.signature, &setpoint.operator_key) {
+        }
+        self.check_lockout(setpoint, id)?;
+        if !is_valid_signature(signed_bytes, signed.signature, &setpoint.operator_key) {
             return Err(SetpointError::InvalidSignature);
         } else if !compact.is_conversion_valid(parameters) {
             return Err(SetpointError::InvalidTimes);
@@ -315,7 +346,7 @@ impl Flood {
     pub fn drop_invalid_setpoint(&mut self, parameters: &FleetParameters) -> bool {
         let is_invalid = self.newest.as_ref().is_some_and(|held| {
             self.is_ahead(held.id)
-                || self.is_locked_out(&held.signed.value, held.id)
+                || self.check_lockout(&held.signed.value, held.id).is_err()
                 || !(parameters.operator_keys).contains(&held.signed.value.operator_key)
         });
         self.has_dropped_setpoint |= is_invalid;

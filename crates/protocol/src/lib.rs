@@ -3,6 +3,7 @@
 //! A [`Node`] is one site or gateway. The caller feeds it through `handle_*` and drains it through
 //! `poll_*`, with real sockets and clocks or with simulated ones.
 
+mod baseline;
 pub mod bulk;
 mod command;
 mod context;
@@ -18,6 +19,7 @@ mod rounds;
 pub mod wire;
 mod zones;
 
+pub use baseline::{BaselinePower, BaselineStatus, add_layers};
 pub use counters::Counters;
 pub use event_log::EventLog;
 pub use fleet_clock::{ClockReading, ClockVote, SavedClock, StatedTime, TimeHint, UtcOffset};

@@ -1,5 +1,6 @@
 //! The lower bounds of a setpoint's rank, and who has control. Both outlast the setpoint that has changed them and its key.
 
+use nexbridge_types::setpoint::SetpointFlags;
 use nexbridge_types::{GatewaySet, MeshTime, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +37,7 @@ pub struct Ranks {
     /// `confirmed_rank` as of this gateway's last announcement.
     next_floor: u64,
     /// As the newest announcement of a gateway states it.
-    pub is_manual_announced: bool,
+    pub announced_lockout: SetpointFlags,
     /// The gateways with a verified state that this one has merged in `witness_era`.
     witnesses: GatewaySet,
     witness_era: u64,

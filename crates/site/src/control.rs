@@ -197,9 +197,6 @@ fn build_status(
     observer: &OwnerService,
 ) -> SiteStatus {
     let observations = observer.get_observations();
-    let setpoint = node
-        .get_setpoint(now)
-        .filter(|status| !status.is_void && !status.remaining_lifetime.is_zero());
     let links = node.get_link_statuses().into_iter().map(|link| LinkReport {
         peer: link.peer.to_string(),
         is_up: link.is_up,
@@ -220,7 +217,7 @@ fn build_status(
         holds_command: observations.round.is_some_and(|round| round.holds_command),
         reachable_site_count: observations.round.map(|round| round.site_count),
         fleet_site_count: node.get_manifest().parameters.site_count,
-        fleet_setpoint_w: setpoint.map(|status| status.setpoint.value.power),
+        fleet_setpoint_w: node.get_commanded_power(now),
         battery_power_w: observations.battery.map(|(power, _)| power),
         is_battery_operating: observations
             .battery

@@ -1,5 +1,6 @@
 //! Quantities, keys, manifests and setpoints that every Nexbridge crate shares.
 
+pub mod baseline;
 pub mod battery;
 mod encoded;
 pub mod inlets;

@@ -1,5 +1,6 @@
 //! The contract between a node and the protocols that share its links, such as settlement.
 
+use crate::baseline::HeldBaseline;
 use crate::limit::{CirculationReport, LimitSet};
 use crate::stop::KeyHistory;
 use crate::zone::{ZoneEpoch, ZoneGrant, ZoneSchedule, ZoneSums};
@@ -46,6 +47,7 @@ pub enum Channel {
     /// Between gateways, to refill a damaged history.
     History,
     Zones,
+    Baseline,
     /// That of a later release. A node discards its messages.
     Unknown(u8),
 }
@@ -62,6 +64,7 @@ impl Channel {
         Self::Audit,
         Self::History,
         Self::Zones,
+        Self::Baseline,
     ];
 
     /// Whether a link carries it only if both ends support the fleet's protocol level. A level may change the
@@ -120,7 +123,7 @@ impl SustainedPeriod {
     }
 }
 
-/// The totals of one finished dispatch epoch, as one node sees them. It contains no charge level.
+/// The totals of one finished dispatch epoch, as one node sees them. It contains no site's charge level.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RoundReport {
     /// `None` until the node has had a time that a gateway signed, and at a site while that time is provisional.
@@ -142,7 +145,7 @@ pub struct RoundReport {
     pub is_manifest_current: bool,
     /// Whether this site is counted with a working battery and is not drained. False at a gateway.
     pub is_in_service: bool,
-    /// The unexpired setpoint, if any, regardless of `holds_command`.
+    /// The command, if any, regardless of `holds_command`.
     pub commanded_power: Option<Power>,
     /// What the component aims to deliver: zero, or the setpoint clamped to the limits below.
     pub expected_power: Power,
@@ -165,6 +168,8 @@ pub struct RoundReport {
     /// Nameplate capacity of the sites in the component.
     pub reachable_capacity: Energy,
     pub in_service_capacity: Energy,
+    /// Only at a gateway: the mean level, rounded so that it hides each site's, times `in_service_capacity`.
+    pub stored_energy: Option<Energy>,
     /// Sites that are outside the balance band and therefore limited by their power rating.
     pub unbalanced_site_count: u32,
     /// Sites that balance toward the mean from ratio consensus. The others use the gathered mean.
@@ -262,6 +267,8 @@ pub enum ServiceOutput {
     ApplyZoneGrant(ZoneGrant),
     /// Replaces what a gateway announces about the zones.
     ScheduleZones(ZoneSchedule),
+    /// The same for the baseline order.
+    ApplyBaseline(HeldBaseline),
     /// While true, the site relays and is counted, but stays out of service.
     HoldPower(bool),
     /// Drops all datagrams from these neighbors, so that their links go down. It replaces the earlier list.

@@ -1,7 +1,7 @@
 //! The operator's fleet power command.
 
 use crate::keys::SignerKey;
-use crate::signed::Signable;
+use crate::signed::{Signable, encode_signed_bytes};
 use crate::{GatewaySet, MeshTime, Power};
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +24,32 @@ pub struct Setpoint {
     /// One of the manifest's `operator_keys`.
     pub operator_key: SignerKey,
     /// Whether it is that of a remote client, such as the IEC 104 station. Any other setpoint locks those out.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(skip)]
     pub is_remote: bool,
+    /// Whether `power` adds to the baseline. Any other setpoint replaces it, and locks the offsets out while it holds.
+    #[serde(skip)]
+    pub is_offset: bool,
+}
+
+/// The kinds to which a setpoint belongs, or those that are locked out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetpointFlags(u8);
+
+impl SetpointFlags {
+    const REMOTE: u8 = 1;
+    const OFFSET: u8 = 2;
+
+    pub fn new(is_remote: bool, is_offset: bool) -> Self {
+        Self(u8::from(is_remote) * Self::REMOTE + u8::from(is_offset) * Self::OFFSET)
+    }
+
+    pub fn is_remote(self) -> bool {
+        self.0 & Self::REMOTE != 0
+    }
+
+    pub fn is_offset(self) -> bool {
+        self.0 & Self::OFFSET != 0
+    }
 }
 
 /// A setpoint's position on the mesh time. A renewal has the same `rank` and a later `issued_at`.
@@ -48,11 +72,22 @@ impl SetpointTimes {
 
 impl Setpoint {
     pub fn has_same_command(&self, other: &Self) -> bool {
-        (self.power, self.operator_key, self.is_remote)
-            == (other.power, other.operator_key, other.is_remote)
+        (self.power, self.operator_key, self.get_flags())
+            == (other.power, other.operator_key, other.get_flags())
+    }
+
+    pub fn get_flags(&self) -> SetpointFlags {
+        SetpointFlags::new(self.is_remote, self.is_offset)
     }
 }
 
 impl Signable for Setpoint {
     const DOMAIN: &'static str = "nexbridge setpoint v1\0";
+
+    /// The flags follow the other fields only if one is set, so a setpoint of release 0.3.0 keeps its bytes.
+    fn to_signed_bytes(&self) -> Vec<u8> {
+        let mut bytes = encode_signed_bytes(self);
+        bytes.extend(Some(self.get_flags().0).filter(|flags| *flags != 0));
+        bytes
+    }
 }

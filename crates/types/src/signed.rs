@@ -30,9 +30,13 @@ pub trait Signable: Serialize {
     const DOMAIN: &'static str;
 
     fn to_signed_bytes(&self) -> Vec<u8> {
-        let encoded = postcard::to_stdvec(self).expect("encoding into a Vec is infallible");
-        [Self::DOMAIN.as_bytes(), &encoded].concat()
+        encode_signed_bytes(self)
     }
+}
+
+pub(crate) fn encode_signed_bytes<T: Signable + ?Sized>(value: &T) -> Vec<u8> {
+    let encoded = postcard::to_stdvec(value).expect("encoding into a Vec is infallible");
+    [T::DOMAIN.as_bytes(), &encoded].concat()
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

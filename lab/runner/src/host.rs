@@ -37,11 +37,15 @@ pub fn raise_file_limit_for_sites(site_count: usize) -> Result<()> {
         .with_context(|| format!("this machine cannot run {site_count} sites"))
 }
 
-/// No real process can be made to lie, and the network emulator knows only the first links.
+/// No real process can be made to lie, the network emulator knows only the first links, and the operator gives no baseline.
 pub fn reject_simulator_faults(scenario: &Scenario) -> Result<()> {
     anyhow::ensure!(
         scenario.relinks.is_empty(),
         "only `scenario simulate` supports relinks.csv"
+    );
+    anyhow::ensure!(
+        !scenario.has_baseline(),
+        "only `scenario simulate` supports schedule.csv and charge_target"
     );
     match scenario
         .faults

@@ -2,6 +2,7 @@
 //!
 //! All times are seconds from time 0, when the fleet is up and a settlement interval begins.
 
+mod baseline;
 pub mod check;
 mod fault;
 mod generate;
@@ -16,6 +17,7 @@ mod settings;
 mod timeline;
 pub mod traces;
 
+pub use baseline::{ChargeTargetSettings, MIN_STEP_TIME_S};
 pub use check::{CentralDispatcher, Report, Verdict, check_promises};
 pub use fault::{Fault, FaultAction, read_faults, write_faults};
 pub use generate::{

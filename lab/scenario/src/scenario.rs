@@ -1,5 +1,6 @@
 //! A scenario directory.
 
+use crate::baseline::read_schedule;
 use crate::{
     Fault, Inverter, LimitRow, PriceRow, Settings, read_faults, read_inverters, read_limits,
     read_prices, write_faults, write_inverters, write_limits, write_prices,
@@ -28,6 +29,8 @@ pub struct Scenario {
     pub links: Vec<Link>,
     /// Sorted by time.
     pub setpoints: Vec<SetpointRow>,
+    /// Sorted by time. With any, the setpoints are offsets.
+    pub schedule: Vec<SetpointRow>,
     /// Sorted by time.
     pub faults: Vec<Fault>,
     /// Sorted by time. Before the first, the manifest's default price holds.
@@ -43,12 +46,13 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub const FILE_NAMES: [&str; 11] = [
+    pub const FILE_NAMES: [&str; 12] = [
         "scenario.toml",
         "sites.csv",
         "inverters.csv",
         "links.csv",
         "setpoints.csv",
+        "schedule.csv",
         "faults.csv",
         "prices.csv",
         "limits.csv",
@@ -62,6 +66,10 @@ impl Scenario {
         let sites = input::read_sites(&directory.join("sites.csv"))?;
         let links = input::read_links(&directory.join("links.csv"), Some(&sites))?;
         let setpoints = input::read_setpoints(&directory.join("setpoints.csv"))?;
+        let schedule_path = directory.join("schedule.csv");
+        let schedule = schedule_path
+            .exists()
+            .then(|| read_schedule(&schedule_path));
         let faults_path = directory.join("faults.csv");
         let faults = match faults_path.exists() {
             true => read_faults(&faults_path, &sites, settings.gateway_count)?,
@@ -89,6 +97,7 @@ impl Scenario {
             sites,
             links,
             setpoints,
+            schedule: schedule.transpose()?.unwrap_or_default(),
             faults,
             settings,
         })
@@ -109,6 +118,7 @@ impl Scenario {
         }
         input::write_links(&directory.join("links.csv"), &self.links)?;
         input::write_setpoints(&directory.join("setpoints.csv"), &self.setpoints)?;
+        input::write_setpoints(&directory.join("schedule.csv"), &self.schedule)?;
         write_prices(&directory.join("prices.csv"), &self.prices)?;
         write_limits(&directory.join("limits.csv"), &self.limits)?;
         write_relinks(&directory.join("relinks.csv"), &self.relinks)?;

@@ -1,8 +1,10 @@
 //! `scenario.toml`.
 
+use crate::ChargeTargetSettings;
 use nexbridge_tables::error::{FileError, WithPath, check_range};
 use nexbridge_tables::input::MAX_TIME_S;
 use nexbridge_tables::table::read_text;
+use nexbridge_types::baseline::ChargeTarget;
 use nexbridge_types::manifest::{DEFAULT_EPOCH_PERIOD_MS, Finish};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use serde::{Deserialize, Serialize};
@@ -39,6 +41,8 @@ pub struct Settings {
     pub has_grid_meter: bool,
     /// Added to the grid meter's readings. A large one causes audits and leaves the power unchanged.
     pub grid_meter_offset_mw: f64,
+    /// Simulator only. With it, the setpoints are offsets.
+    pub charge_target: Option<ChargeTargetSettings>,
 }
 
 impl Default for Settings {
@@ -60,6 +64,7 @@ impl Default for Settings {
             commissioning_percent: 100.0,
             has_grid_meter: true,
             grid_meter_offset_mw: 0.0,
+            charge_target: None,
         }
     }
 }
@@ -146,6 +151,10 @@ impl Settings {
         ];
         for (key, value, minimum, maximum) in limits {
             check_range(key, value, minimum..=maximum).map_err(|message| (key, message))?;
+        }
+        if (self.charge_target).is_some_and(|target| !ChargeTarget::from(target).is_valid()) {
+            let message = "charge_target needs a percent of 0 to 100, a max_mw above 0 and a lead_s of 10 to 3600";
+            return Err(("charge_target", message.into()));
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ pub struct DataDirectory {
     pub clock: Option<SavedClock>,
     pub limits: LearnedLimits,
     pub stop_file: Option<Vec<u8>>,
+    pub baseline_file: Option<Vec<u8>>,
     /// Consecutive, and oldest first.
     pub manifest_updates: Vec<Vec<u8>>,
 }

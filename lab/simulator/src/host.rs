@@ -472,8 +472,11 @@ impl Host {
         let mut deadline = match &mut process.commands {
             None => (process.event_loop).run_pass(local_now, peripherals, services),
             Some(commands) => {
-                let mut all: Vec<&mut dyn Service> =
-                    vec![&mut commands.stop, &mut commands.manifest];
+                let mut all: Vec<&mut dyn Service> = vec![
+                    &mut commands.stop,
+                    &mut commands.baseline,
+                    &mut commands.manifest,
+                ];
                 all.extend(
                     services
                         .iter_mut()

@@ -17,6 +17,7 @@ const MAX_TIME_ERROR_MS: u64 = 2_000;
 
 pub struct Operator {
     pub secret: SecretKey,
+    gives_offsets: bool,
     /// The newest setpoints, oldest first.
     pub history: Vec<Signed<Setpoint>>,
     /// When `nexbridge setpoint` would renew the newest setpoint.
@@ -26,9 +27,10 @@ pub struct Operator {
 }
 
 impl Operator {
-    pub fn new(secret: SecretKey) -> Self {
+    pub fn new(secret: SecretKey, gives_offsets: bool) -> Self {
         Self {
             secret,
+            gives_offsets,
             history: Vec::new(),
             renew_at: NEVER,
             receipt: None,
@@ -93,6 +95,7 @@ impl Operator {
             gateways: parameters.gateways,
             operator_key: parameters.operator_keys[0],
             is_remote: false,
+            is_offset: self.gives_offsets,
         };
         let signed = Signed::new(setpoint, &self.secret);
         if self.history.len() == HISTORY_LENGTH {

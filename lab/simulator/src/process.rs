@@ -36,7 +36,7 @@ pub struct Process {
     pub membership: MembershipService,
     pub audit: AuditService,
     pub zones: ZoneService,
-    /// Only in the command campaign, and in a scenario with limits.
+    /// Only in the command campaign, and in a scenario with limits or a baseline.
     pub commands: Option<Box<CommandServices>>,
     /// The local time at which the process next does the work of its other threads.
     pub next_background_poll_at: Instant,

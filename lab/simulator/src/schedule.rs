@@ -22,6 +22,7 @@ pub enum Action {
     StartRollback(NodeId),
     SubmitSetpoint(Power),
     SubmitPrices,
+    SubmitBaseline,
     ChangeLimit(LimitChange),
     RetryLimitOrders,
     CommitChange(Box<Change>),
@@ -52,6 +53,9 @@ pub fn build_schedule(scenario: &Scenario, time_base: TimeBase) -> VecDeque<(Ins
     }
     for row in scenario.build_setpoint_schedule() {
         add_action(row.time_s, Action::SubmitSetpoint(row.power));
+    }
+    if scenario.has_baseline() {
+        add_action(0.0, Action::SubmitBaseline);
     }
     for row in scenario.list_limit_changes() {
         let time_s = if row.time_s > 0.0 {

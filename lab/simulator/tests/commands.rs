@@ -101,6 +101,7 @@ impl Script {
             command,
             key_index: 0,
             is_remote: false,
+            is_offset: false,
             gateways: list_gateway_ids(gateways),
             latency: Duration::from_millis(1),
             clock_offset_s: 0.0,

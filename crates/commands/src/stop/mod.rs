@@ -42,6 +42,8 @@ use std::sync::Arc;
 pub enum UnconfirmedOrder {
     #[error("a release has ended it")]
     Released,
+    #[error("a later order has replaced it")]
+    Superseded,
     #[error("it does not name every stop of this gateway")]
     OtherStop,
     #[error("no gateway majority has confirmed it, so it may reach only part of the fleet")]
@@ -59,7 +61,7 @@ pub enum UnconfirmedOrder {
 impl UnconfirmedOrder {
     /// Whether waiting cannot help.
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::Released | Self::OtherStop)
+        matches!(self, Self::Released | Self::Superseded | Self::OtherStop)
     }
 }
 

@@ -6,6 +6,7 @@ use super::state::GatewayState;
 use axum::extract::{Request, State};
 use axum::routing::post;
 use axum::{Json, Router};
+use nexbridge_api::baseline::BaselineRequest;
 use nexbridge_api::{
     Acknowledgement, AnchorRequest, ErrorResponse, HandBackRequest, LimitReleaseRequest,
     LimitRequest, OperatorRequest, Refusal, ReleaseRequest, SetpointRequest, StopRequest,
@@ -48,9 +49,19 @@ define_routes! {
     submit_setpoint(SetpointRequest) at "/v1/setpoints" {
         200: "Forwarded to the mesh",
         400: "Malformed, larger than 4,096 bytes, out of range, or far beyond the fleet's rating",
-        409: "Stale sequence, time or gateways, or the fleet is stopped or under manual control",
+        409: "Stale sequence, time or gateways, or the fleet is stopped, under manual control or under a plain setpoint",
         429: "More than 100 setpoints a second",
         503: "The node is overloaded or stopping",
+    }
+
+    /// Replace the schedule and the charge target
+    ///
+    /// They run without a client, until a stop suspends them.
+    submit_baseline(BaselineRequest) at "/v1/baseline" {
+        200: "Accepted. With holds_command, also stored by a gateway majority",
+        400: "Malformed, larger than 512 KiB, out of range, or far beyond the fleet's rating",
+        409: "The sequence is not current, or another client has changed the baseline",
+        503: "The gateway reaches no majority, or is overloaded or stopping",
     }
 
     /// Submit a signed stop

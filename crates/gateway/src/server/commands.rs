@@ -27,7 +27,7 @@ impl RecentCommands {
     /// Returns whether `command` is new, or has another outcome than the one that it repeats or renews.
     fn insert_command(&mut self, command: &CommandRecord) -> bool {
         // The sequence of a stop or a limit is any number, so it shows no repetition.
-        if command.kind != "setpoint" {
+        if !matches!(command.kind, "setpoint" | "offset") {
             return true;
         }
         let index = self.0.iter().position(|recent| {
@@ -82,7 +82,9 @@ async fn execute_command(
     let summary = request.summary;
     let submission = state.run_on_node(move |state, node, now| {
         let (wall_time, mut view) = (state.read_wall_clock(), state.lock_view());
-        (state.stop).with_service(|stops| view.handle_request(now, node, wall_time, stops, request))
+        state.with_order_services(|services| {
+            view.handle_request(now, node, wall_time, services, request)
+        })
     });
     let outcome = match submission.await {
         Ok(pending) => Ok(wait_for_answer(&state, pending).await),
@@ -112,7 +114,9 @@ async fn wait_for_answer(state: &Arc<GatewayState>, pending: PendingAnswer) -> A
             let pending = pending.clone();
             let check = state.run_on_node(move |state, node, now| {
                 let view = state.lock_view();
-                Ok((state.stop).with_service(|stops| view.poll_answer(now, node, stops, &pending)))
+                Ok(state.with_order_services(|services| {
+                    view.poll_answer(now, node, services, &pending)
+                }))
             });
             if let Ok(newer) = check.await {
                 answer = newer;

@@ -1,5 +1,6 @@
 //! Prometheus metrics. Gauges of measured figures are absent until the first round has finished.
 
+use nexbridge_api::baseline::BaselineState;
 use nexbridge_api::{BalancingState, LimitState, RefusalCode, Severity, Status, get_variant_name};
 use nexbridge_protocol::Counters;
 use prometheus::{
@@ -150,7 +151,7 @@ fn list_gauges(
         ),
         (
             "storage_failing",
-            "1 if the history or the newest stop or release cannot be stored",
+            "1 if the history or the newest order cannot be stored",
             from_flag(health.is_storage_failing),
         ),
         (
@@ -197,6 +198,37 @@ fn list_gauges(
             "commanded_power_watts",
             "Unclamped command; positive is discharge",
             from_power(Some(status.commanded_w)),
+        ),
+        (
+            "schedule_power_watts",
+            "The schedule's layer of the command",
+            from_power(status.layers.schedule_w),
+        ),
+        (
+            "recovery_power_watts",
+            "The layer that holds the charge target",
+            from_power(status.layers.recovery_w),
+        ),
+        (
+            "offset_power_watts",
+            "The regulation offset in force",
+            from_power(status.layers.offset_w),
+        ),
+        (
+            "override_power_watts",
+            "The plain setpoint in force, which replaces the other layers",
+            from_power(status.layers.override_w),
+        ),
+        (
+            "baseline_running",
+            "1 while the schedule or the charge target runs",
+            (status.baseline)
+                .and_then(|summary| from_flag(summary.state == BaselineState::Running)),
+        ),
+        (
+            "stored_energy_joules",
+            "Rounded energy in the batteries that are in service",
+            from_energy(status.stored_wh),
         ),
         (
             "delivered_power_watts",

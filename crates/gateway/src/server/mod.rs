@@ -142,6 +142,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         mesh: mesh::MeshMonitor::new(),
         node: runtime.get_handle(),
         stop: runtime.get_stop_handle(),
+        baseline: runtime.get_baseline_handle(),
         certificate: listener.certificate.clone(),
         manifests: manifests.clone(),
         keys,

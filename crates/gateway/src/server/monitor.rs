@@ -29,6 +29,7 @@ pub(super) fn build_command_observer(state: Arc<GatewayState>) -> impl FnMut(Ins
             stops.clone(),
             clock,
             node.is_control_manual(),
+            node.get_baseline(now).held.highest_sequence,
         ));
         if command != previous {
             previous = command;

@@ -14,6 +14,7 @@ use axum::response::{IntoResponse, Response, Sse, sse};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use futures_util::{Stream, StreamExt, stream};
+use nexbridge_api::baseline::BaselineResponse;
 use nexbridge_api::mesh::MeshStatus;
 use nexbridge_api::releases::ReleaseList;
 use nexbridge_api::zone::ZoneList;
@@ -34,10 +35,11 @@ pub(super) type SharedState = State<Arc<GatewayState>>;
 #[openapi(
     info(
         title = "Nexbridge gateway",
-        description = "Positive power is discharge. No response contains a charge level."
+        description = "Positive power is discharge. No response contains a site's charge level."
     ),
     paths(
         get_status,
+        get_baseline,
         get_outages,
         get_releases,
         get_mesh,
@@ -69,6 +71,7 @@ fn describe_api() -> utoipa::openapi::OpenApi {
 pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Router {
     Router::new()
         .route("/v1/status", get(get_status))
+        .route("/v1/baseline", get(get_baseline))
         .route("/v1/outages", get(get_outages))
         .route("/v1/mesh", get(get_mesh))
         .route("/v1/zones", get(get_zones))
@@ -119,6 +122,12 @@ pub(super) async fn read_body(
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "This gateway's view", body = Status)))]
 async fn get_status(State(state): SharedState) -> Json<Status> {
     Json(state.build_status())
+}
+
+/// Get the schedule and the charge target
+#[utoipa::path(get, path = "/v1/baseline", responses((status = 200, description = "This gateway's newest order", body = BaselineResponse)))]
+async fn get_baseline(State(state): SharedState) -> Json<BaselineResponse> {
+    Json(state.lock_view().build_baseline_response())
 }
 
 #[derive(Deserialize, IntoParams)]

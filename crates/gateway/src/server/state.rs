@@ -8,13 +8,13 @@ use super::metrics::{ProcessHealth, RequestMetrics};
 use super::settlement::{PoolHandle, find_inlet_alarm};
 use super::storage::Storage;
 use super::tls::Certificate;
-use crate::view::FleetView;
 use crate::view::mesh::{find_mesh_alarm, find_stranding_alarm};
+use crate::view::{FleetView, OrderServices};
 use nexbridge_api::quantity::format_time;
 use nexbridge_api::{Alarm, Event, EventKind, Refusal, RefusalCode, Severity, Status};
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_membership::CensusResult;
-use nexbridge_node::{RuntimeHandle, StopHandle, read_clock};
+use nexbridge_node::{BaselineHandle, RuntimeHandle, StopHandle, read_clock};
 use nexbridge_protocol::{Counters, Node};
 use nexbridge_settlement::Interval;
 use nexbridge_types::{
@@ -51,6 +51,7 @@ pub(super) struct GatewayState {
     pub mesh: MeshMonitor,
     pub node: RuntimeHandle,
     pub stop: StopHandle,
+    pub baseline: BaselineHandle,
     pub certificate: Option<Arc<Certificate>>,
     pub manifests: ManifestStore,
     /// Those of this process, which a revision may have retired or replaced.
@@ -96,6 +97,13 @@ impl GatewayState {
         });
         let message = "the node is overloaded or stopping";
         (receiver.await).map_err(|_| Refusal::new(RefusalCode::Unavailable, message))?
+    }
+
+    /// Calls `operation` under the locks of the services. The view's lock comes first.
+    pub fn with_order_services<T>(&self, operation: impl FnOnce(OrderServices) -> T) -> T {
+        self.stop.with_service(|stops| {
+            (self.baseline).with_service(|baseline| operation(OrderServices { stops, baseline }))
+        })
     }
 
     /// Returns the newest stored revision. A process that has left the mesh hands over the revision
@@ -157,6 +165,10 @@ impl GatewayState {
                 severity: Severity::Warning,
                 message: format!("The newest stop or release is not stored: {error}"),
             }));
+        (status.alarms).extend(self.baseline.get_storage_error().map(|error| Alarm {
+            severity: Severity::Warning,
+            message: format!("The newest schedule or charge target is not stored: {error}"),
+        }));
         if self.is_history_failing.load(Ordering::Relaxed) {
             status.alarms.push(Alarm {
                 severity: Severity::Warning,
@@ -183,7 +195,8 @@ impl GatewayState {
             connected_inlet_count: settlement.connected_inlet_count,
             is_storage_failing: self.is_history_failing.load(Ordering::Relaxed)
                 || self.history.repair_state.is_damaged()
-                || self.stop.get_storage_error().is_some(),
+                || self.stop.get_storage_error().is_some()
+                || self.baseline.get_storage_error().is_some(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! The conditions of a status that need the operator's attention.
 
+use super::baseline::find_baseline_alarm;
 use nexbridge_api::quantity::format_quantity;
 use nexbridge_api::{Alarm, Severity, Status};
 
@@ -64,6 +65,7 @@ pub(super) fn list_alarms(status: &Status) -> Vec<Alarm> {
             format!("Up to {power} may still flow at unreachable sites or batteries"),
         );
     }
+    alarms.extend(find_baseline_alarm(status));
     alarms.sort_by_key(|alarm| alarm.severity);
     alarms
 }

@@ -31,7 +31,7 @@ pub(super) fn coarsen_power(power: Power, limit: Power, site_count: u32) -> Powe
 #[cfg(test)]
 mod tests {
     use super::*;
-    use nexbridge_dispatch::compute_noise_bound;
+    use nexbridge_dispatch::{compute_noise_bound, round_mean_percent};
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
     use std::collections::BTreeMap;
@@ -59,19 +59,29 @@ mod tests {
         figures_w
     }
 
-    /// One of `site_count` sites of 1 MWh at 20 to 80% leaves. The reader has every figure before and after, and
+    /// One of `site_count` sites of 1 MWh at 20 to 80% leaves. The reader has every figure before and after, the stored energy too, and
     /// estimates the mean level of the samples with the same figures, which is the best possible estimate.
     fn assert_step_hides_level(site_count: u32, rating_w: f64) {
         let mut rng = ChaCha8Rng::seed_from_u64(0);
         let bound = compute_noise_bound(site_count);
         let mut groups: BTreeMap<_, Vec<f64>> = BTreeMap::new();
-        for _ in 0..SAMPLE_COUNT {
+        for index in 0..SAMPLE_COUNT {
             let sites = Vec::from_iter((0..site_count).map(|_| {
                 let noises = [[0.0; 2]; 2].map(|row| row.map(|_| rng.random_range(-bound..bound)));
                 (rng.random_range(20.0..80.0), noises)
             }));
             let figures_w = [&sites[..], &sites[1..]].map(|sites| compute_figures(sites, rating_w));
-            groups.entry(figures_w).or_default().push(sites[0].0);
+            let stored_figures = [&sites[..], &sites[1..]].map(|sites| {
+                let count = sites.len() as f64;
+                let mean = sites.iter().map(|site| site.0).sum::<f64>() / count;
+                round_mean_percent(mean, count, [index as i32, count as i32])
+                    .0
+                    .to_bits()
+            });
+            groups
+                .entry((figures_w, stored_figures))
+                .or_default()
+                .push(sites[0].0);
         }
         let squared_errors = groups.values().flat_map(|levels| {
             let mean = levels.iter().sum::<f64>() / levels.len() as f64;

@@ -3,6 +3,7 @@
 use nexbridge_dispatch::READING_AGE;
 use nexbridge_types::{Instant, Power, SetpointTimes};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 /// Longer than any result is used.
@@ -12,7 +13,10 @@ const RETENTION: Duration = Duration::from_secs(60);
 const USUAL_REPORT_DELAY: Duration = Duration::from_millis(530);
 
 struct Span {
-    times: SetpointTimes,
+    /// `None` without a setpoint.
+    times: Option<SetpointTimes>,
+    /// Whether the baseline ran in this span, and has not ended since.
+    has_baseline: bool,
     power: Power,
     start: Instant,
     end: Instant,
@@ -24,36 +28,47 @@ struct Span {
 pub(super) struct CommandTimeline(VecDeque<Span>);
 
 impl CommandTimeline {
-    /// Takes the node's newest setpoint, any number of times.
-    pub fn record_setpoint(
+    /// Takes the node's command, any number of times. `setpoint` has the times and the validity of the one in force.
+    pub fn record_command(
         &mut self,
         now: Instant,
-        times: SetpointTimes,
         power: Power,
-        start: Instant,
-        end: Instant,
+        setpoint: Option<(SetpointTimes, Range<Instant>)>,
+        has_baseline: bool,
     ) {
-        if self.0.back().is_some_and(|span| span.times == times) {
-            return;
-        }
-        let start = self.0.back().map_or(start, |span| span.start.max(start));
+        let (times, validity) = setpoint.unzip();
+        let start = match (self.0.back(), &validity) {
+            (Some(span), _)
+                if span.times == times
+                    && span.power == power
+                    && (times.is_some() || span.has_baseline) =>
+            {
+                return;
+            }
+            (None, Some(validity)) => validity.start,
+            (Some(span), Some(validity)) if span.times != times => span.start.max(validity.start),
+            // The baseline has continued since the expiry of a setpoint.
+            (Some(span), _) if span.has_baseline => span.end.min(now),
+            _ => now,
+        };
         self.end_command(start);
         while (self.0.front()).is_some_and(|span| start - span.end > RETENTION) {
             self.0.pop_front();
         }
         self.0.push_back(Span {
             times,
+            has_baseline,
             power,
             start,
-            end,
+            end: validity.map_or(Instant(u64::MAX), |validity| validity.end),
             learned_at: now,
         });
     }
 
-    /// Ends the newest setpoint before its expiry, as a stop does.
+    /// Ends the newest command before its expiry, as a stop does.
     pub fn end_command(&mut self, time: Instant) {
         if let Some(span) = self.0.back_mut() {
-            span.end = span.end.min(time);
+            (span.end, span.has_baseline) = (span.end.min(time), false);
         }
     }
 

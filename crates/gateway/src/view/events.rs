@@ -1,5 +1,6 @@
 //! Turns changes of the status into events.
 
+use super::baseline::BaselineLog;
 use super::limits::LimitLog;
 use super::shortfall::{MeasuredCommand, ShortfallTimer, Tolerance};
 use super::shortfall_log::ShortfallLog;
@@ -26,8 +27,8 @@ struct Absence {
 
 #[derive(Default)]
 pub(super) struct EventDetector {
-    /// The power of the setpoint that the events list as in force, and its expiry.
-    setpoint: Option<(Power, FleetTime)>,
+    /// The power of the setpoint that the events list as in force with whether it is an offset, and its expiry.
+    setpoint: Option<((Power, bool), FleetTime)>,
     revision: Option<u64>,
     /// The stop that the events list as in force, and when it was listed.
     stop_id: Option<OrderId>,
@@ -43,6 +44,7 @@ pub(super) struct EventDetector {
     pub shortfall: ShortfallTimer,
     shortfall_log: ShortfallLog,
     limit_log: LimitLog,
+    baseline_log: BaselineLog,
     /// The time of the newest status.
     time: FleetTime,
     pending_events: Vec<Event>,
@@ -61,6 +63,9 @@ impl EventDetector {
         self.detect_time_step(now, status);
         for (kind, message) in self.limit_log.add_status(now, status) {
             self.add_event(kind, message);
+        }
+        if let Some(message) = self.baseline_log.add_status(status) {
+            self.add_event(EventKind::BaselineChanged, message);
         }
         if status.is_fresh {
             if replace_value(&mut self.is_stale, false) {
@@ -144,7 +149,7 @@ impl EventDetector {
     pub fn handle_setpoint(
         &mut self,
         time: FleetTime,
-        setpoint: Option<(Power, FleetTime)>,
+        setpoint: Option<((Power, bool), FleetTime)>,
         observed: Option<Range<FleetTime>>,
     ) {
         if let Some((_, end)) = &mut self.setpoint
@@ -168,7 +173,9 @@ impl EventDetector {
         if let Some((power, end)) = setpoint
             && (self.setpoint.replace((power, end))).is_none_or(|(previous, _)| previous != power)
         {
-            let message = format!("Setpoint {}", format_quantity(power.0, "W"));
+            let (Power(power_w), is_offset) = power;
+            let kind = if is_offset { "Offset" } else { "Setpoint" };
+            let message = format!("{kind} {}", format_quantity(power_w, "W"));
             self.add_event_at(time, EventKind::SetpointChanged, message);
         }
     }

@@ -1,6 +1,7 @@
 //! What a gateway knows about the fleet, and the status that follows from it. It has no I/O.
 
 mod alarms;
+mod baseline;
 mod clock;
 mod coarse_power;
 mod commands;
@@ -20,7 +21,7 @@ mod submission;
 mod zones;
 
 pub use pending::UnfiledSites;
-pub use request::{Answer, PendingAnswer, RequestSummary, VerifiedRequest};
+pub use request::{Answer, OrderServices, PendingAnswer, RequestSummary, VerifiedRequest};
 pub use roster::{NEVER_MS, WatchdogTimeouts};
 
 use clock::ViewClock;
@@ -31,7 +32,7 @@ use nexbridge_audit::AuditHandle;
 use nexbridge_commands::{RateLimit, StopSummary};
 use nexbridge_dispatch::{READING_AGE, discount_sustainable_power};
 use nexbridge_membership::CensusResult;
-use nexbridge_protocol::{Node, SetpointStatus};
+use nexbridge_protocol::{BaselineStatus, Node, SetpointStatus, add_layers};
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{
     FleetParameters, FleetTime, GatewaySet, Instant, Manifest, NodeId, NodeManifest, Power,
@@ -85,6 +86,7 @@ pub struct FleetView {
     /// The node's newest setpoint and its expiry.
     newest: Option<(SetpointStatus, Instant)>,
     setpoint_rank: u64,
+    baseline: BaselineStatus,
     control: Control,
     stops: Arc<StopSummary>,
     limits: limits::LimitTracker,
@@ -115,6 +117,7 @@ impl FleetView {
             sustainable_powers: Default::default(),
             newest: None,
             setpoint_rank: 0,
+            baseline: BaselineStatus::default(),
             control: Control::default(),
             stops: Arc::default(),
             limits: Default::default(),
@@ -292,6 +295,7 @@ impl FleetView {
     pub fn synchronize_node(&mut self, now: Instant, node: &Node, wall_time: FleetTime) {
         self.clock.read_node(now, node, wall_time);
         self.setpoint_rank = node.get_highest_rank();
+        self.baseline = node.get_baseline(now);
         self.control = if node.is_control_manual() {
             Control::Manual
         } else {
@@ -314,17 +318,24 @@ impl FleetView {
             .get_setpoint()
             .filter(|(_, expires_at)| now < *expires_at))
         .map(|(held, expires_at)| (held.setpoint.value.clone(), held.times, *expires_at));
-        let command = (unexpired.as_ref())
-            .map(|(setpoint, _, expires_at)| (setpoint.power, self.get_fleet_time(*expires_at)));
+        let command = (unexpired.as_ref()).map(|(setpoint, _, expires_at)| {
+            (
+                (setpoint.power, setpoint.is_offset),
+                self.get_fleet_time(*expires_at),
+            )
+        });
         let (time, observed) = (self.get_fleet_time(now), self.get_observed_range(now));
         (self.event_detector).handle_setpoint(time, command, observed);
-        match unexpired {
-            Some((setpoint, times, expires_at)) => {
-                let start = expires_at - Duration::from_millis(setpoint.lifetime_ms.into());
-                (self.timeline).record_setpoint(now, times, setpoint.power, start, expires_at);
-            }
-            None => self.timeline.end_command(now),
-        }
+        let baseline = self.get_baseline_power();
+        let Some(power) = add_layers(baseline, unexpired.as_ref().map(|(setpoint, ..)| setpoint))
+        else {
+            return self.timeline.end_command(now);
+        };
+        let setpoint = unexpired.map(|(setpoint, times, expires_at)| {
+            let start = expires_at - Duration::from_millis(setpoint.lifetime_ms.into());
+            (times, start..expires_at)
+        });
+        (self.timeline).record_command(now, power, setpoint, baseline.is_some());
     }
 
     /// Takes the node's stops and releases. Call it before every submission and synchronization.

@@ -4,15 +4,18 @@
 //! command log. Only a verified request can be submitted.
 
 use super::FleetView;
+use nexbridge_api::baseline::BaselineRequest;
 use nexbridge_api::{
     Acknowledgement, AnchorRequest, HandBackRequest, LimitReleaseRequest, LimitRequest,
     OperatorRequest, Refusal, RefusalCode, ReleaseRequest, SetpointRequest, StopRequest,
 };
 use nexbridge_commands::{
-    AcceptedOrder, AnchorOrder, HandBack, LimitOrder, LimitRelease, MAX_LIMIT_COUNT,
-    MAX_STOP_COUNT, OrderId, Release, StopOrder, StopService, UnconfirmedOrder,
+    AcceptedOrder, AnchorOrder, BaselineService, HandBack, LimitOrder, LimitRelease,
+    MAX_LIMIT_COUNT, MAX_STOP_COUNT, OrderId, Release, StopOrder, StopService, UnconfirmedOrder,
+    check_baseline_ranges,
 };
 use nexbridge_protocol::Node;
+use nexbridge_types::baseline::BaselineOrder;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{
     FleetParameters, FleetTime, Instant, Power, Setpoint, SetpointTimes, Signed,
@@ -30,6 +33,7 @@ enum Command {
         signed: Signed<Setpoint>,
         overrides_gateways: bool,
     },
+    Baseline(Signed<BaselineOrder>),
     Anchor(AnchorOrder),
     HandBack(HandBack),
     Stop(Signed<StopOrder>),
@@ -58,6 +62,7 @@ impl Command {
                 let stop_count = release.value.stop_ids.len();
                 format!("stop_ids has {stop_count} items, expected at most {MAX_STOP_COUNT}")
             }
+            Self::Baseline(order) => return check_baseline_ranges(&order.value),
             Self::Limit(order) => return order.value.check_ranges(),
             Self::LimitRelease(release)
                 if !(1..=MAX_LIMIT_COUNT).contains(&release.value.limit_ids.len()) =>
@@ -73,8 +78,14 @@ impl Command {
     fn build_summary(&self, operator_key: SignerKey) -> RequestSummary {
         let (kind, sequence, power) = match self {
             Self::Setpoint { signed, .. } => {
-                ("setpoint", signed.value.sequence, Some(signed.value.power))
+                let kind = if signed.value.is_offset {
+                    "offset"
+                } else {
+                    "setpoint"
+                };
+                (kind, signed.value.sequence, Some(signed.value.power))
             }
+            Self::Baseline(order) => ("baseline", order.value.sequence, None),
             Self::Anchor(order) => ("set_time", order.mesh_time.to_rank(), None),
             Self::HandBack(order) => ("hand_back", order.sequence, None),
             Self::Stop(stop) => ("stop", stop.value.sequence, None),
@@ -104,6 +115,7 @@ impl VerifiedRequest {
         match path {
             // It leaves room for the most ids, each on an indented line.
             ReleaseRequest::PATH | LimitReleaseRequest::PATH => 16_384,
+            BaselineRequest::PATH => 512 << 10,
             _ => 4_096,
         }
     }
@@ -118,6 +130,9 @@ impl VerifiedRequest {
                     signed,
                     overrides_gateways: request.overrides_gateways,
                 })
+            }
+            BaselineRequest::PATH => {
+                body.verify_request(|_: &BaselineRequest, order| Command::Baseline(order))
             }
             AnchorRequest::PATH => {
                 body.verify_request(|_: &AnchorRequest, order| Command::Anchor(order.value))
@@ -176,6 +191,14 @@ impl Body<'_> {
 enum Delivery {
     Setpoint(SetpointTimes),
     Order(AcceptedOrder),
+    /// With its sequence.
+    Baseline(u64),
+}
+
+/// The services of the gateway's node that replicate orders.
+pub struct OrderServices<'a> {
+    pub stops: &'a mut StopService,
+    pub baseline: &'a mut BaselineService,
 }
 
 #[derive(Clone)]
@@ -212,13 +235,13 @@ impl PendingAnswer {
 }
 
 impl FleetView {
-    /// Gives the command to `node` or `stops`, unless a check refuses it.
+    /// Gives the command to `node` or `services`, unless a check refuses it.
     pub fn handle_request(
         &mut self,
         now: Instant,
         node: &mut Node,
         wall_time: FleetTime,
-        stops: &mut StopService,
+        mut services: OrderServices,
         request: VerifiedRequest,
     ) -> Result<PendingAnswer, Refusal> {
         let outcome = match request.command {
@@ -231,14 +254,14 @@ impl FleetView {
                 self.synchronize_node(now, node, wall_time);
                 let acknowledgement = (self.build_submission_context(now))
                     .build_acknowledgement(request.summary.sequence, self.parameters.gateways);
-                (self.submit_order(now, node, stops, command))
-                    .map(|order| (order.map(Delivery::Order), acknowledgement))
+                (self.submit_order(now, node, &mut services, command))
+                    .map(|delivery| (delivery, acknowledgement))
             }
         };
         let (delivery, mut acknowledgement) = outcome
             .map_err(|refusal| self.build_submission_context(now).complete_refusal(refusal))?;
         if let Some(Delivery::Order(_)) = delivery {
-            self.set_stops(now, stops.get_summary());
+            self.set_stops(now, services.stops.get_summary());
         }
         let is_final = match delivery {
             Some(Delivery::Setpoint(_)) => !acknowledgement.holds_command,
@@ -260,12 +283,18 @@ impl FleetView {
         &self,
         now: Instant,
         node: &mut Node,
-        stops: &mut StopService,
+        OrderServices { stops, baseline }: &mut OrderServices,
         command: Command,
-    ) -> Result<Option<AcceptedOrder>, Refusal> {
+    ) -> Result<Option<Delivery>, Refusal> {
         let context = self.build_submission_context(now);
         let order = match command {
             Command::Setpoint { .. } => unreachable!("a setpoint is no order"),
+            Command::Baseline(order) => {
+                let sequence = order.value.sequence;
+                context.check_baseline(&order.value, &baseline.get_held())?;
+                baseline.submit_order(order);
+                return Ok(Some(Delivery::Baseline(sequence)));
+            }
             Command::Anchor(order) => {
                 context.check_anchor(&order)?;
                 node.set_anchor(order.mesh_time, order.fleet_time);
@@ -299,7 +328,7 @@ impl FleetView {
                 AcceptedOrder::LimitRelease(stops.submit_limit_release(now, release))
             }
         };
-        Ok(Some(order))
+        Ok(Some(Delivery::Order(order)))
     }
 
     /// The answer is final once its delivery is decided, or its timeout has passed.
@@ -307,24 +336,29 @@ impl FleetView {
         &self,
         now: Instant,
         node: &Node,
-        stops: &StopService,
+        services: OrderServices,
         pending: &PendingAnswer,
     ) -> Answer {
         let context = self.build_submission_context(now);
         let is_late = now - pending.accepted_at >= pending.get_timeout();
         let mut acknowledgement = pending.answer.acknowledgement.clone();
+        let mut confirm_order = |outcome: Result<(), UnconfirmedOrder>| {
+            acknowledgement.holds_command = outcome.is_ok();
+            acknowledgement.unconfirmed_reason = outcome.as_ref().err().map(ToString::to_string);
+            outcome.err().is_none_or(|error| error.is_final())
+        };
         let is_decided = match pending.delivery {
             None => true,
+            Some(Delivery::Order(order)) => {
+                confirm_order(context.check_order_delivery(services.stops, order))
+            }
+            Some(Delivery::Baseline(sequence)) => {
+                confirm_order(services.baseline.check_delivery(sequence))
+            }
             Some(Delivery::Setpoint(times)) => {
                 let is_delivered = context.check_delivery(node, times, pending.accepted_at);
                 acknowledgement.holds_command = !is_late && is_delivered == Some(true);
                 is_delivered.is_some()
-            }
-            Some(Delivery::Order(order)) => {
-                let error = context.check_order_delivery(stops, order).err();
-                acknowledgement.holds_command = error.is_none();
-                acknowledgement.unconfirmed_reason = error.as_ref().map(ToString::to_string);
-                error.as_ref().is_none_or(UnconfirmedOrder::is_final)
             }
         };
         Answer {

@@ -13,6 +13,7 @@ use nexbridge_audit::{AuditStatus, Sanction};
 use nexbridge_commands::HeldStop;
 use nexbridge_dispatch::{READING_AGE, READING_TIMEOUT};
 use nexbridge_membership::SoftwareVersion;
+use nexbridge_protocol::add_layers;
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{GatewaySet, Instant, NodeId, Power, RoundReport};
 use std::time::Duration;
@@ -35,7 +36,9 @@ impl FleetView {
         let setpoint = self
             .get_setpoint()
             .filter(|(_, expires_at)| now < *expires_at);
-        let commanded_w = setpoint.map_or(0, |(held, _)| held.setpoint.value.power.0);
+        let in_force = setpoint.map(|(held, _)| &held.setpoint.value);
+        let commanded_w =
+            add_layers(self.get_baseline_power(), in_force).map_or(0, |power| power.0);
         let describe_stop = |stop: &HeldStop| ActiveStop {
             id: StopId(stop.id.0),
             sequence: stop.sequence,
@@ -88,6 +91,9 @@ impl FleetView {
             }),
             highest_sequence: context.compute_highest_sequence(),
             commanded_w,
+            layers: self.build_layers(in_force),
+            baseline: self.build_baseline_summary(now),
+            stored_wh: report.and_then(|report| Some(report.stored_energy?.0)),
             delivered_w: report.map(|report| report.metered_power.0),
             shortfall_w: (self.round.as_ref()).map(|round| {
                 (round.measured_command.map(|command| command.power))
@@ -124,7 +130,9 @@ impl FleetView {
                 .map_or(Vec::new(), |report| list_gateway_names(report.gateways)),
             balancing: match fresh_report.filter(|report| report.in_service_capacity.0 > 0) {
                 None => BalancingState::Unknown,
-                Some(_) if self.get_setpoint().is_none() => BalancingState::Idle,
+                Some(_) if self.get_setpoint().is_none() && !self.has_active_baseline() => {
+                    BalancingState::Idle
+                }
                 Some(report)
                     if report.unbalanced_site_count > 0 && self.is_balancing_capped(report) =>
                 {

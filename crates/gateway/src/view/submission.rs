@@ -46,6 +46,7 @@ impl FleetView {
                 let code = match error {
                     SetpointError::ManualControl => RefusalCode::ManualControl,
                     SetpointError::UnverifiedRank => RefusalCode::Unavailable,
+                    SetpointError::Overridden => RefusalCode::Overridden,
                     SetpointError::OutOfRange => RefusalCode::InvalidRequest,
                     // It has passed `check_setpoint`, so the newer one renews the same command.
                     SetpointError::Stale | SetpointError::InvalidTimes => RefusalCode::StaleTime,

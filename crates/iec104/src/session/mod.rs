@@ -15,6 +15,7 @@ use std::time::Duration;
 
 const GLOBAL_COMMON_ADDRESS: u16 = 0xffff;
 const SETPOINT_ADDRESS: u32 = 1;
+const OFFSET_ADDRESS: u32 = 2;
 const STOP_ADDRESS: u32 = 11;
 const SELECT_FLAG: u8 = 0x80;
 const SELECTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,6 +26,7 @@ const INTERROGATION_QUALIFIERS: std::ops::RangeInclusive<u8> = 20..=36;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Command {
     Setpoint(Power),
+    Offset(Power),
     Stop,
 }
 
@@ -87,7 +89,7 @@ impl<'a> Session<'a> {
     /// and whether it may be a selection.
     fn find_activation(&self, request: &Asdu) -> Option<(u32, bool)> {
         let address = match request.type_id {
-            type_id::C_SE_NC_1 | type_id::C_SE_TC_1 => SETPOINT_ADDRESS,
+            type_id::C_SE_NC_1 | type_id::C_SE_TC_1 => select_power_address(request),
             type_id::C_SC_NA_1 | type_id::C_SC_TA_1 => STOP_ADDRESS,
             _ => return None,
         };
@@ -136,8 +138,8 @@ impl<'a> Session<'a> {
         let refuse =
             |cause, reason: String| Action::Refuse(request.build_reply(cause, true), reason);
         let (expected_address, element_length) = match request.type_id {
-            C_SE_NC_1 => (Some(SETPOINT_ADDRESS), 5),
-            C_SE_TC_1 => (Some(SETPOINT_ADDRESS), 5 + TIME_LENGTH),
+            C_SE_NC_1 => (Some(select_power_address(&request)), 5),
+            C_SE_TC_1 => (Some(select_power_address(&request)), 5 + TIME_LENGTH),
             C_SC_NA_1 => (Some(STOP_ADDRESS), 1),
             C_SC_TA_1 => (Some(STOP_ADDRESS), 1 + TIME_LENGTH),
             C_IC_NA_1 => (Some(0), 1),
@@ -307,8 +309,20 @@ impl<'a> Session<'a> {
     }
 }
 
+/// Returns the address that a command with a power must have.
+fn select_power_address(request: &Asdu) -> u32 {
+    if request
+        .objects
+        .starts_with(&OFFSET_ADDRESS.to_le_bytes()[..3])
+    {
+        OFFSET_ADDRESS
+    } else {
+        SETPOINT_ADDRESS
+    }
+}
+
 fn get_qualifier_index(address: u32) -> usize {
-    if address == SETPOINT_ADDRESS { 4 } else { 0 }
+    if address == STOP_ADDRESS { 0 } else { 4 }
 }
 
 /// A command that is truncated before its qualifier counts as a selection.
@@ -330,7 +344,10 @@ fn decode_command(address: u32, elements: &[u8]) -> Result<(Command, &[u8])> {
     let value = f32::from_le_bytes(*elements.first_chunk().expect("the length has been checked"));
     let power = convert_to_power(f64::from(value) * WATTS_PER_MEGAWATT)
         .with_context(|| format!("{value} MW is out of range"))?;
-    Ok((Command::Setpoint(power), time_tag))
+    match address {
+        OFFSET_ADDRESS => Ok((Command::Offset(power), time_tag)),
+        _ => Ok((Command::Setpoint(power), time_tag)),
+    }
 }
 
 #[cfg(test)]

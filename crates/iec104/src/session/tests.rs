@@ -14,6 +14,7 @@ fn build_options(requires_selection: bool) -> StationOptions {
         hold: Duration::from_secs(30),
         max_command_age: Duration::from_secs(5),
         requires_selection,
+        has_time_tags: false,
     }
 }
 
@@ -198,7 +199,7 @@ fn invalid_request_is_mirrored_with_the_cause_of_its_refusal() {
             cause::UNKNOWN_COMMON_ADDRESS,
         ),
         (
-            build_request(type_id::C_SE_NC_1, cause::ACTIVATION, 2, &[0; 5]),
+            build_request(type_id::C_SE_NC_1, cause::ACTIVATION, 3, &[0; 5]),
             cause::UNKNOWN_OBJECT_ADDRESS,
         ),
         (

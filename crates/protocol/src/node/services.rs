@@ -80,6 +80,7 @@ impl Node {
                         ServiceOutput::ScheduleZones(schedule) => {
                             self.rounds.zones.schedule = schedule
                         }
+                        ServiceOutput::ApplyBaseline(held) => self.apply_baseline(now, held),
                         ServiceOutput::ApplyStop(state) => self.command.handle_stop(now, state),
                     }
                 }

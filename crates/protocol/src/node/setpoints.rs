@@ -3,7 +3,8 @@
 use super::Node;
 use crate::flood::PeerFloodState;
 use crate::wire::setpoint::CompactSetpoint;
-use crate::{CommandState, ControlChange, SetpointError, SetpointStatus};
+use crate::{BaselineStatus, CommandState, ControlChange, SetpointError, SetpointStatus};
+use nexbridge_types::baseline::HeldBaseline;
 use nexbridge_types::{GatewaySet, Instant, MeshTime, Power, Setpoint, SetpointTimes, Signed};
 
 /// A sequence in fleet time that exceeds that of the same command by less than this renews it.
@@ -17,7 +18,7 @@ impl Node {
         self.command.flood.get_status(now)
     }
 
-    /// `None` unless a setpoint is in force.
+    /// `None` unless a setpoint is in force or the baseline runs.
     pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {
         self.command.flood.get_commanded_power(now)
     }
@@ -30,7 +31,23 @@ impl Node {
     /// For a gateway: whether remote setpoints are locked out. A hand-back ends that with the next announcement.
     pub fn is_control_manual(&self) -> bool {
         let flood = &self.command.flood;
-        flood.get_control().is_manual || flood.ranks.is_manual_announced
+        flood.get_control().is_manual || flood.ranks.announced_lockout.is_remote()
+    }
+
+    /// For a gateway: whether offsets are locked out. That ends with the first announcement after the plain setpoint.
+    pub fn is_overridden(&self, now: Instant) -> bool {
+        let flood = &self.command.flood;
+        flood.get_lockout(now).is_offset() || flood.ranks.announced_lockout.is_offset()
+    }
+
+    pub fn get_baseline(&self, now: Instant) -> BaselineStatus {
+        let flood = &self.command.flood;
+        (flood.baseline).build_status(flood.stop, self.get_stated_time(now))
+    }
+
+    pub(super) fn apply_baseline(&mut self, now: Instant, held: HeldBaseline) {
+        self.command.flood.baseline.set_order(now, held);
+        self.review_setpoint(now);
     }
 
     /// Gives a gateway the operator's hand-back with `rank`. Returns false if a later manual setpoint has control.
@@ -124,7 +141,7 @@ impl Node {
         outcome
     }
 
-    /// Must follow every change of the mesh time, the floor, the lease or the manifest.
+    /// Must follow every change of the mesh time, the floor, the lease, the baseline or the manifest.
     pub(super) fn review_setpoint(&mut self, now: Instant) {
         let (flood, parameters) = (&mut self.command.flood, &self.manifest.parameters);
         flood.clock = self.rounds.clock.get_time(now).map(|time| (time, now));
@@ -133,8 +150,13 @@ impl Node {
                 neighbor.flood = PeerFloodState::default();
             }
         }
+        (flood.baseline).update_power(now, self.rounds.clock.get_stated_time(now));
         if flood.take_clock_effect(now) {
+            let is_baseline_running = flood.baseline.get_power(flood.stop).is_some();
             self.command.handle_setpoint(now);
+            if is_baseline_running {
+                (self.rounds).handle_command(now, &self.command, parameters);
+            }
         }
         self.confirm_rank(now);
     }

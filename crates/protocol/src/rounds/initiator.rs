@@ -11,7 +11,7 @@ use crate::fleet_clock::{Attendance, StatedTime};
 use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
 use crate::wire::lanes::{Gathered, Layout};
 use crate::wire::silent_link::SilenceReport;
-use nexbridge_dispatch::{LaneUnit, LeaseTiming, Topic};
+use nexbridge_dispatch::{LaneUnit, LeaseTiming, RoundedMean, Topic};
 use nexbridge_types::battery::REVERT_TIMEOUT;
 use nexbridge_types::limit::LimitKind;
 use nexbridge_types::{FleetParameters, GatewaySet, Instant, NodeId, RoundReport};
@@ -43,7 +43,6 @@ impl Rounds {
         self.issuer.latency.handle_links(&links);
         let LeaseTiming { period, latency } =
             (self.issuer.latency).build_timing(parameters.get_epoch_period(), duration);
-        let stop = context.command.flood.stop;
         // Under bursts of loss, silence means nothing.
         let is_silence_suspect = !(context.get_link_sets)().has_loss_bursts;
         let circulation_cap = (context.command.limits)
@@ -60,8 +59,8 @@ impl Rounds {
                 .revision
                 .min(self.published_revision.unwrap_or(u64::MAX)),
             is_fleet_active: context.command.flood.may_be_active(now),
-            stop_sequence: stop.is_stopped.then_some(stop.sequence),
-            is_manual: context.command.flood.get_control().is_manual,
+            operation: context.command.decide_operation(now, time),
+            lockout: context.command.flood.get_lockout(now),
             floor: time.map_or(0, |stated| {
                 (context.command.flood.ranks).take_announced_floor(stated.time)
             }),
@@ -331,6 +330,8 @@ impl Rounds {
                 commanded_power,
                 circulation_cap: statement.circulation_cap,
                 zones: statement.get_zone_epoch(),
+                stored_energy: RoundedMean::new(&result.totals, result.membership_digest)
+                    .map(RoundedMean::to_stored_energy),
                 ..result.totals.build_report(target.unwrap_or_default())
             };
             let kind = (self.issuer).handle_total(

@@ -37,7 +37,7 @@ pub use sum_history::{EpochSums, SumHistory, SumRecord};
 use crate::context::Context;
 use crate::fleet_clock::{ClockReading, FleetClock, Recency, SavedClock};
 use crate::ratio::RatioConsensus;
-use crate::wire::announcement::{Announcement, EpochId, EpochResult, Rank};
+use crate::wire::announcement::{Announcement, EpochId, EpochResult, Operation, Rank};
 use crate::wire::frame::EpochFrame;
 use crate::wire::lanes::{self, DispatchEpoch, Input};
 use election::{Election, Priority};
@@ -397,17 +397,16 @@ impl Rounds {
                 (self.suspected_at, self.is_suspicion_new) = (started_at, true);
             }
             (self.initial_revision).get_or_insert(statement.manifest_revision);
-            let flood = &mut context.command.flood;
-            flood.ranks.is_manual_announced = statement.is_manual;
-            flood.ranks.raise_floor(statement.floor, flood.get_time());
-            flood.ranks.confirm_rank(statement.floor, flood.get_time());
-            if context.command.flood.announced_stop_sequence != statement.stop_sequence {
-                context.command.flood.announced_stop_sequence = statement.stop_sequence;
-                context.command.handle_setpoint(now);
-            }
+            (context.command).handle_gateway_statement(
+                now,
+                statement,
+                self.clock.get_stated_time(now),
+            );
         }
         context.command.has_outdated_manifest = Some(parameters.revision) < self.initial_revision;
         context.command.is_fleet_active = statement.is_fleet_active;
+        context.command.is_baseline_pending =
+            matches!(statement.operation, Operation::PendingBaseline);
         let has_slow_links = (context.has_slow_links)();
         let site_count = (statement.get_lease()).map(|lease| lease.result.totals.get_site_count());
         if site_count == Some(0) {

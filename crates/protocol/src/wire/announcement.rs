@@ -5,9 +5,11 @@ use super::lanes::Layout;
 use super::lease::{AnnouncedLease, CoarsePower, Milliseconds};
 use super::record::{decode_value, encode_value};
 use crate::StatedTime;
+use crate::baseline::AnnouncedBaseline;
 use bytes::BufMut;
 use nexbridge_dispatch::{FleetTotals, INSTANT_MARGIN, LANE_COUNT, LaneUnit, LeaseTiming, Topic};
 use nexbridge_types::service::TotalsSource;
+use nexbridge_types::setpoint::SetpointFlags;
 use nexbridge_types::signed::{Signature, is_valid_signature, sign_bytes};
 use nexbridge_types::zone::{ZoneEpoch, ZoneQuery};
 use nexbridge_types::{Encoded, FleetParameters, GatewaySet, Instant, NodeId, Power, SecretKey};
@@ -90,6 +92,18 @@ pub enum Basis {
     Lease(AnnouncedLease),
 }
 
+/// What the fleet follows besides its setpoints.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub enum Operation {
+    #[default]
+    SetpointsOnly,
+    /// With the sequence of the initiator's newest release.
+    Stopped(u64),
+    Baseline(AnnouncedBaseline),
+    /// The initiator has a baseline order under which the batteries balance, but it does not run, or the initiator is a site.
+    PendingBaseline,
+}
+
 /// What an initiator states. No other node changes it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Statement {
@@ -104,12 +118,12 @@ pub struct Statement {
     pub manifest_revision: u64,
     /// Whether the initiator holds a setpoint that no stop or release voids, so that the sites move power.
     pub is_fleet_active: bool,
-    /// While the initiator is stopped, the sequence of its newest release. Only a gateway's counts.
-    pub stop_sequence: Option<u64>,
+    /// Of a site's, only `PendingBaseline` counts.
+    pub operation: Operation,
     /// Setpoints with a lower rank are superseded. Only a gateway's counts.
     pub floor: u64,
-    /// Whether a manual setpoint has locked out the remote ones. Only a gateway's counts.
-    pub is_manual: bool,
+    /// A manual setpoint locks out the remote ones, and a plain one in force the offsets. Only a gateway's counts.
+    pub lockout: SetpointFlags,
     /// Whether the sites start an instance of ratio consensus that does not wait for the epochs.
     pub starts_fast_instance: bool,
     /// Whether a neighbor of the initiator has just fallen silent, so that many other sites may have. Only a gateway's

@@ -3,6 +3,7 @@
 use super::DatagramError;
 use super::record::decode_value;
 use bytes::Buf;
+use nexbridge_types::setpoint::SetpointFlags;
 use nexbridge_types::signed::{Signable, Signature, is_valid_signature, sign_bytes};
 use nexbridge_types::{
     FleetParameters, GatewaySet, Power, SecretKey, Setpoint, SetpointTimes, Signed,
@@ -45,7 +46,7 @@ pub struct CompactSetpoint {
     lifetime_ms: u32,
     gateways: GatewaySet,
     operator_key_prefix: [u8; 2],
-    pub is_remote: bool,
+    pub flags: SetpointFlags,
     signature: Signature,
     conversion: Option<Conversion>,
     /// The fields that later levels append to the signed bytes. A node verifies and forwards them unchanged.
@@ -61,7 +62,7 @@ impl CompactSetpoint {
             lifetime_ms: value.lifetime_ms,
             gateways: value.gateways,
             operator_key_prefix: std::array::from_fn(|index| value.operator_key.0[index]),
-            is_remote: value.is_remote,
+            flags: value.get_flags(),
             signature: *signature,
             conversion: None,
             extension: extension.to_vec(),
@@ -86,9 +87,10 @@ impl CompactSetpoint {
         Ok(setpoint)
     }
 
-    /// A false `is_remote` is signed as the byte 0 if an extension follows, so that a true one cannot pass for an extension.
+    /// Empty flags are signed as the byte 0 if an extension follows, so that set ones cannot pass for an extension.
     pub fn extend_signed_bytes(&self, mut bytes: Vec<u8>) -> Vec<u8> {
-        bytes.extend((!self.is_remote && !self.extension.is_empty()).then_some(0));
+        let has_flags = self.flags.is_remote() || self.flags.is_offset();
+        bytes.extend((!has_flags && !self.extension.is_empty()).then_some(0));
         bytes.extend(&self.extension);
         bytes
     }
@@ -127,7 +129,8 @@ impl CompactSetpoint {
                     lifetime_ms: self.lifetime_ms,
                     gateways: self.gateways,
                     operator_key: *key,
-                    is_remote: self.is_remote,
+                    is_remote: self.flags.is_remote(),
+                    is_offset: self.flags.is_offset(),
                 },
                 signature: self.signature,
             })

@@ -270,6 +270,7 @@ impl Network {
             gateways,
             operator_key,
             is_remote: false,
+            is_offset: false,
         }
     }
 

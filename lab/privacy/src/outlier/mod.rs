@@ -1,5 +1,6 @@
 //! What any member learns from the totals about a site that joins, balances alone and leaves.
 
+mod stored_figure;
 mod visit;
 
 use crate::regression::{FOLD_COUNT, Folds};
@@ -25,7 +26,7 @@ struct Estimator {
     list_features: fn(&Visit) -> Vec<f64>,
 }
 
-const ESTIMATORS: [Estimator; 10] = {
+const ESTIMATORS: [Estimator; 11] = {
     const fn define(
         name: &'static str,
         time_index: usize,
@@ -57,11 +58,13 @@ const ESTIMATORS: [Estimator; 10] = {
         }),
         define("sustainable power", 0, list_sustainable_features),
         define("status lanes as it leaves", 1, list_status_features),
+        stored_figure::ESTIMATOR,
         define("all of the above", 1, |visit| {
             [
                 &list_sustainable_features(visit),
                 &list_status_features(visit)[1..],
                 &visit.stored_steps[..],
+                &visit.figure_steps,
                 &visit.power_shares,
                 &[visit.time_to_band, visit.held_share],
                 &list_cap_features(visit, visit.cap_steps[3])[1..],
@@ -183,6 +186,7 @@ pub struct OutlierReport {
     visit_count: usize,
     estimators: Vec<EstimatorResult>,
     control: EstimatorResult,
+    figure_control: EstimatorResult,
     /// The RMS error on the site's discharge limit, from the step of available power.
     limit_error_w: f64,
 }
@@ -210,15 +214,16 @@ impl OutlierReport {
                 .map(|estimator| estimator.measure_errors(&visits))
                 .collect(),
             control: if is_capped { CAP_CONTROL } else { CONTROL }.measure_errors(&visits),
+            figure_control: stored_figure::CONTROL.measure_errors(&visits),
             limit_error_w: compute_rms(visits.iter().map(|visit| visit.limit_error_w)),
         })
     }
 
     /// The goal is no bound, so only a control that the estimator does not break is a failure.
     pub fn list_failures(&self) -> Vec<String> {
-        let error = self.control.all_sites;
+        let error = self.control.all_sites.max(self.figure_control.all_sites);
         let message =
-            format!("the control has an error of {error:.2} points, expected under {GOAL_ERROR}");
+            format!("a control has an error of {error:.2} points, expected under {GOAL_ERROR}");
         Vec::from_iter((error >= GOAL_ERROR).then_some(message))
     }
 }
@@ -235,7 +240,11 @@ impl fmt::Display for OutlierReport {
             "  {:28}all sites  smallest fifth  largest fifth",
             "RMS error (points)"
         )?;
-        for result in self.estimators.iter().chain([&self.control]) {
+        for result in self
+            .estimators
+            .iter()
+            .chain([&self.control, &self.figure_control])
+        {
             writeln!(
                 formatter,
                 "  {:28}{:9.2}{:16.2}{:15.2}",

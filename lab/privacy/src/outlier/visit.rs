@@ -3,7 +3,7 @@
 
 use crate::observer::STORED_ENERGY_LANE;
 use anyhow::Result;
-use nexbridge_dispatch::{CIRCULATION_LANES, FleetTotals, STATUS_LANES, Topic};
+use nexbridge_dispatch::{CIRCULATION_LANES, FleetTotals, RoundedMean, STATUS_LANES, Topic};
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::Frame;
 use nexbridge_scenario::{
@@ -39,6 +39,8 @@ pub struct Visit {
     pub distances: [f64; 2],
     /// From the step of stored energy at the same two times.
     pub stored_steps: [f64; 2],
+    /// The same from the stored energy that the status shows.
+    pub figure_steps: [f64; 2],
     /// 1 for a site above the mean, and -1 for one below.
     pub direction: f64,
     /// The balancing power, and the gross power's step, as shares of the site's rating.
@@ -68,6 +70,8 @@ struct Sample {
     period: Option<SustainedPeriod>,
     totals: FleetTotals,
     report: RoundReport,
+    /// That of the status.
+    stored_figure_wh: f64,
     /// The sum of the holds of its first lease.
     held_w: f64,
 }
@@ -171,6 +175,12 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
         distances,
         stored_steps: [join_step_wh, leave_step_wh]
             .map(|step_wh| 100.0 * step_wh / capacity_wh - mean_percent),
+        figure_steps: [(joined, before[before.len() - 1]), (leaving, after[0])].map(
+            |(with, without)| {
+                100.0 * (with.stored_figure_wh - without.stored_figure_wh) / capacity_wh
+                    - mean_percent
+            },
+        ),
         direction,
         power_shares: [
             balancing_w,
@@ -282,6 +292,11 @@ fn drain_samples(simulation: &mut Simulation, observer: NodeId) -> Vec<Sample> {
                         period: lease.result.totals.topic.get_sustained_period(),
                         totals: lease.result.totals,
                         report: lease.result.totals.build_report(Power::ZERO),
+                        stored_figure_wh: RoundedMean::new(
+                            &lease.result.totals,
+                            lease.result.membership_digest,
+                        )
+                        .map_or(0.0, |mean| mean.to_stored_energy().0 as f64),
                         held_w: (lease.holds.iter())
                             .flat_map(|hold| [hold.lowest_power, hold.highest_power])
                             .map(|power| Power::from(power).0 as f64 / 2.0)

@@ -201,6 +201,7 @@ impl<A: Adversary> Testbed<A> {
             gateways: parameters.gateways,
             operator_key: parameters.operator_keys[0],
             is_remote: false,
+            is_offset: false,
         };
         let setpoint = Signed::new(setpoint, &self.operator);
         (self.hosts[SITE_COUNT]

@@ -1,6 +1,7 @@
 //! One checker per promise. They read traces only, and share no code with the protocol.
 
 mod balance;
+mod baseline;
 mod circulation;
 mod dispatch;
 mod envelopes;
@@ -78,6 +79,7 @@ pub(crate) fn check_run(run: &Run) -> Report {
         lies::check_accusations(run),
     ];
     dispatch_rules.extend(fault_cost::check_fault_cost(run, &deviations));
+    dispatch_rules.extend(baseline::check_baseline(run, &deviations, &mut figures));
     let mut balance_rules = balance::check_balance(run, &mut figures);
     balance_rules.push(run.check_evidence());
     let (settlement_rules, mut restart_rules) = settlement::check_settlement(run, &mut figures);

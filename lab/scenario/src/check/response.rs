@@ -45,6 +45,14 @@ impl Deviation {
         self.time_s < self.settling_end_s - 1e-6
     }
 
+    pub fn get_end_s(&self) -> f64 {
+        self.time_s + self.duration_s
+    }
+
+    pub fn is_within_response_tolerance(&self) -> bool {
+        self.get_error_w().abs() <= self.response_tolerance_w
+    }
+
     fn is_outside(&self) -> bool {
         self.get_error_w().abs() > self.tolerance_w
     }
@@ -145,8 +153,8 @@ fn measure_setpoints(run: &Run, deviations: &[Deviation]) -> Vec<SetpointFigures
         let (start_s, command_w) = (change.time_s, change.power.0 as f64);
         let is_last = end_s == run.duration_s;
         let samples = slice_by_time(deviations, start_s, end_s.next_down(), |row| row.time_s);
-        let unsettled_index = (samples.iter())
-            .rposition(|sample| sample.get_error_w().abs() > sample.response_tolerance_w);
+        let unsettled_index =
+            (samples.iter()).rposition(|sample| !sample.is_within_response_tolerance());
         let settled_s = match unsettled_index {
             None => samples.first().map(|_| start_s),
             Some(index) => samples.get(index + 1).map(|sample| sample.time_s),

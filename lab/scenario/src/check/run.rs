@@ -42,7 +42,7 @@ pub(crate) struct Run<'a> {
     pub duration_s: f64,
     /// The samples from time 0 to the end of the run.
     pub power: &'a [PowerRow],
-    /// The setpoints without repetitions of an unchanged value.
+    /// The commands without repetitions of an unchanged value.
     pub changes: Vec<SetpointRow>,
     /// Sorted times of the starts and ends of faults.
     pub(super) fault_times: Vec<f64>,
@@ -129,7 +129,10 @@ impl<'a> Run<'a> {
             traces,
             duration_s,
             power: slice_by_time(&traces.power, 0.0, duration_s, |row| row.time_s),
-            changes: remove_repetitions(&traces.setpoints, duration_s),
+            changes: remove_repetitions(
+                &super::baseline::list_commands(scenario, traces),
+                duration_s,
+            ),
             fault_times,
             lie_times,
             expected: ExpectedPower::new(
@@ -290,9 +293,10 @@ impl<'a> Run<'a> {
         // An action that is due in the last second may really happen after the end.
         let due_s = duration_s - 1.0;
         let planned_changes = remove_repetitions(&scenario.setpoints, due_s);
+        let submitted = remove_repetitions(&traces.setpoints, duration_s);
         for (index, SetpointRow { time_s, power }) in planned_changes.into_iter().enumerate() {
             rule.expect(
-                self.changes
+                submitted
                     .get(index)
                     .is_some_and(|change| change.power == power),
                 || {

@@ -1,5 +1,6 @@
 //! P1: the gateway's status is true, fresh, and hides no shortfall.
 
+use super::baseline::is_sum_of_past_layers;
 use super::run::slice_by_time;
 use super::topology::count_visible_sites;
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
@@ -117,7 +118,8 @@ fn check_row(
         f64::MIN
     };
     ensure!(
-        is_commanded(commanded_w, earliest_command_s, time_s),
+        is_commanded(commanded_w, earliest_command_s, time_s)
+            || (!is_informed && is_sum_of_past_layers(run, commanded_w, time_s)),
         "commanded_w is {commanded_w}, but the setpoint is {} W",
         run.get_command_w(time_s)
     );

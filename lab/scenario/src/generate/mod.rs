@@ -213,6 +213,7 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Generat
     );
     let setpoints = generate_setpoints(options, ids.len(), &mut options.create_rng(2))?;
     Ok(Scenario {
+        schedule: Vec::new(),
         limits: Vec::new(),
         relinks: Vec::new(),
         zoning: Default::default(),

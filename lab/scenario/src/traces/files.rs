@@ -144,6 +144,7 @@ impl Traces {
                 headers: read_rows(directory)?,
                 saves: read_rows(directory)?,
             },
+            recovery: read_rows(directory)?,
             exclusions: read_rows(directory)?,
             offsets: read_rows(directory)?,
             openings: read_rows(directory)?,
@@ -193,6 +194,7 @@ impl Traces {
         write_rows(directory, &self.ledgers.adjustments)?;
         write_rows(directory, &self.ledgers.headers)?;
         write_rows(directory, &self.ledgers.saves)?;
+        write_rows(directory, &self.recovery)?;
         write_rows(directory, &self.exclusions)?;
         write_rows(directory, &self.offsets)?;
         write_rows(directory, &self.openings)?;

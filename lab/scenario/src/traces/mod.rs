@@ -11,7 +11,7 @@ pub use nexbridge_settlement::rows::{
 pub use nexbridge_settlement::{AdjustmentCause, Counterparty};
 pub use rows::{
     BatteryRow, ExclusionKind, ExclusionRow, GrossPowerRow, OffsetRow, OpeningRow, PowerRow,
-    ResourceRow, RunFigures, StatusRow, TraceRow, ZoneDeliveryRow, ZonePowerRow,
+    RecoveryRow, ResourceRow, RunFigures, StatusRow, TraceRow, ZoneDeliveryRow, ZonePowerRow,
 };
 
 use crate::{Fault, LimitChange, LimitRow, SetpointRow};
@@ -26,6 +26,8 @@ pub struct Traces {
     pub batteries: Vec<BatteryRow>,
     /// Submissions at their real times, sorted. Repetitions of a value may be included or omitted.
     pub setpoints: Vec<SetpointRow>,
+    /// Sorted by time.
+    pub recovery: Vec<RecoveryRow>,
     /// The changes of the cap at their real times, sorted.
     pub limits: Vec<LimitRow>,
     /// The same for the zones' limits.

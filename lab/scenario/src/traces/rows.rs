@@ -73,6 +73,11 @@ trace_row! { "zone_deliveries.csv",
     ZoneDeliveryRow { time_s: f64, zone_id: ZoneId, direction: Direction, limit_w: i64, }
 }
 
+trace_row! { "recovery.csv",
+    /// A value of the recovery, and when the status first showed it.
+    RecoveryRow { time_s: f64, announced_s: f64, power_w: i64, }
+}
+
 trace_row! { "batteries.csv",
     /// Every site at every whole second. A thinned trace keeps all sites at fewer times, which must
     /// include time 0 and the ends of the settlement intervals.

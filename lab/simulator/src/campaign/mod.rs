@@ -5,6 +5,7 @@ pub(crate) mod fleet;
 mod limits;
 mod outages;
 mod relinks;
+mod schedule;
 mod settlement;
 mod zones;
 
@@ -46,6 +47,8 @@ pub enum Campaign {
     /// The seeds of `General` with nested zones whose limits change, and the inverters of `Limits`. Some have a cap too,
     /// and some `finish = "diffuse"`.
     Zones,
+    /// The seeds of `General` without wrong clocks, and with a schedule to which the setpoints are offsets.
+    Schedule,
     /// Faults during clearings, lost disks and changing prices, judged on P3 and P4. Dispatch has no
     /// calm to meet its deadlines in.
     Settlement,
@@ -55,7 +58,7 @@ pub enum Campaign {
     Inlets,
     /// The seeds of `Settlement` with revisions that move links.
     SettlementRelinks,
-    /// Stops, releases, setpoints and changes of the keys from many clients, with wrong clocks. It is judged by
+    /// Stops, releases, setpoints, schedules and changes of the keys from many clients, with wrong clocks. It is judged by
     /// [`check_history`], and no scenario describes it whole.
     Commands,
 }
@@ -72,6 +75,7 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
         | Campaign::Timers
         | Campaign::Relinks
         | Campaign::Zones
+        | Campaign::Schedule
         | Campaign::Limits => {
             let site_counts = match campaign {
                 Campaign::Large => fleet::LARGE_SITE_COUNTS,
@@ -142,6 +146,9 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
         let vendor = fleet::choose_item(&[Fast, Standard, RampLimited, Slow], rng);
         let population = fleet::choose_item(&[Mixed, Mixed, vendor], rng);
         scenario.inverters = generate_inverters(population, scenario.sites.len(), rng);
+    }
+    if campaign == Campaign::Schedule {
+        schedule::add_schedule(&mut scenario, rng);
     }
     if campaign == Campaign::Diffuse {
         scenario.settings.finish = Finish::Diffuse;

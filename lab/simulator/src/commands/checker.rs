@@ -1,5 +1,7 @@
 //! Judges a history by what the manual promises about commands. It uses no production code.
 
+mod baseline;
+
 use super::history::{Command, CommandRecord, History, Sample};
 use nexbridge_client::Outcome;
 use nexbridge_scenario::FaultAction;
@@ -21,7 +23,7 @@ const TOLERANCE: f64 = 0.01;
 
 type Rule = fn(&History, &Sample) -> Result<(), String>;
 
-const SAMPLE_RULES: [(&str, Rule); 8] = [
+const SAMPLE_RULES: [(&str, Rule); 11] = [
     ("stop_holds", check_stop_holds),
     ("release_ends_stops", check_release_ends_stops),
     ("expired_setpoint", check_expired_setpoints),
@@ -30,6 +32,9 @@ const SAMPLE_RULES: [(&str, Rule); 8] = [
     ("removed_key", check_setpoints_of_removed_keys),
     ("manual_control", check_manual_control),
     ("setpoint_followed", check_setpoint_is_followed),
+    ("ended_schedule", baseline::check_ended_schedules),
+    ("overridden_offset", baseline::check_overridden_offsets),
+    ("schedule_followed", baseline::check_schedule_is_followed),
 ];
 
 /// Returns the first violation of each rule, as its name, a colon and the reason.
@@ -56,6 +61,7 @@ pub fn check_history(history: &History) -> Vec<String> {
 fn describe_command(record: &CommandRecord) -> String {
     let name = match record.command {
         Command::Setpoint { power, .. } => format!("setpoint of {} kW", power.0 / 1000),
+        Command::Schedule { power } => format!("schedule of {} W", power.0),
         Command::Stop => "stop".into(),
         Command::Release => "release".into(),
         Command::HandBack => "hand-back".into(),
@@ -100,6 +106,7 @@ impl History {
         self.commands.iter().filter(move |record| {
             record.given_s <= time_s
                 && record.command != Command::HandBack
+                && !record.is_schedule()
                 && record.outcome != Outcome::Refused
                 && (record.command == Command::Stop || !self.has_removed_key(record))
         })
@@ -110,6 +117,7 @@ impl History {
         (self.commands.iter()).filter(move |record| {
             record.delivered_s + GRACE_S <= time_s
                 && record.command != Command::HandBack
+                && !record.is_schedule()
                 && !self.has_removed_key(record)
         })
     }
@@ -184,7 +192,7 @@ impl History {
         })
     }
 
-    /// Whether `record` is a stop or a release that nothing may keep from being delivered.
+    /// Whether `record` is an order that nothing may keep from being delivered.
     fn is_delivery_due(&self, record: &CommandRecord) -> bool {
         let end_s = record.given_s + GRACE_S;
         let is_concurrent = |other: &CommandRecord| match other.command {
@@ -192,6 +200,13 @@ impl History {
             _ => other.answered_s + GRACE_S >= record.given_s,
         };
         !matches!(record.command, Command::Setpoint { .. })
+            && (!record.is_schedule()
+                || self.commands.iter().all(|other| {
+                    std::ptr::eq(other, record)
+                        || !other.is_schedule()
+                        || other.given_s > end_s
+                        || !is_concurrent(other)
+                }))
             && record.is_connected
             && self.is_calm(record.given_s, end_s)
             && self.has_valid_key(record, end_s)
@@ -199,18 +214,18 @@ impl History {
                 .all(|other| std::ptr::eq(other, record) || !is_concurrent(other))
     }
 
-    /// Fails for the first setpoint that a battery follows in `sample` although `find_objection` returns a reason.
-    fn check_followed_setpoints(
+    /// Fails for the first command that a battery follows in `sample` although `find_objection` returns a reason.
+    fn check_followed_commands(
         &self,
         sample: &Sample,
-        find_objection: impl Fn(&CommandRecord, f64) -> Option<String>,
+        find_objection: impl Fn(&CommandRecord) -> Option<String>,
     ) -> Result<(), String> {
         for battery in &sample.batteries {
             for record in &self.commands {
-                if let Command::Setpoint { power, hold_s } = record.command
-                    && battery.commanded_power == Some(power)
-                    && battery.power.0 * power.0.signum() >= IDLE_POWER.0
-                    && let Some(objection) = find_objection(record, hold_s)
+                if let Some(total) = battery.commanded_power
+                    && battery.power.0 * total.0.signum() >= IDLE_POWER.0
+                    && self.is_layer_of(record, total)
+                    && let Some(objection) = find_objection(record)
                 {
                     let (id, command) = (battery.site_id, describe_command(record));
                     return Err(format!("site {id} delivers {command}, {objection}"));
@@ -218,6 +233,18 @@ impl History {
             }
         }
         Ok(())
+    }
+
+    /// The same for the setpoints. `find_objection` also gets the hold.
+    fn check_followed_setpoints(
+        &self,
+        sample: &Sample,
+        find_objection: impl Fn(&CommandRecord, f64) -> Option<String>,
+    ) -> Result<(), String> {
+        self.check_followed_commands(sample, |record| match record.command {
+            Command::Setpoint { hold_s, .. } => find_objection(record, hold_s),
+            _ => None,
+        })
     }
 }
 
@@ -322,8 +349,8 @@ fn check_setpoint_is_followed(history: &History, sample: &Sample) -> Result<(), 
                 && record.given_s + RESPONSE_DEADLINE_S <= time_s
                 && history.is_calm(record.given_s, time_s)
     };
-    let mut commands =
-        (history.commands.iter()).filter(|record| record.command != Command::HandBack);
+    let mut commands = (history.commands.iter())
+        .filter(|record| record.command != Command::HandBack && !record.is_schedule());
     let Some(record) = commands.rfind(is_due) else {
         return Ok(());
     };
@@ -332,9 +359,19 @@ fn check_setpoint_is_followed(history: &History, sample: &Sample) -> Result<(), 
     };
     let is_newest = (history.iterate_possible_commands(time_s))
         .all(|other| std::ptr::eq(other, record) || precedes(other, record));
-    let total_w: i64 = (sample.batteries.iter().map(|battery| battery.power.0)).sum();
+    // A plain setpoint may have refused an offset, and any schedule may add to it.
+    if record.is_offset && record.delivered_s + RESPONSE_DEADLINE_S > time_s {
+        return Ok(());
+    }
+    let total = sample
+        .batteries
+        .first()
+        .and_then(|battery| battery.commanded_power);
+    let power = (total.filter(|total| history.is_layer_of(record, *total))).unwrap_or(power);
+    let total_w = sample.sum_power().0;
     if (total_w - power.0).abs() as f64 > TOLERANCE * power.0.abs() as f64
         && is_newest
+        && !(record.is_offset && baseline::has_recent_change(history, sample))
         && (!record.is_remote || history.is_handed_back(record))
         && time_s < record.given_s + hold_s - MAX_EXPIRY_ERROR_S
         && history.is_calm(time_s, time_s)

@@ -4,6 +4,7 @@ use super::history::{Command, CommandRecord};
 use super::plan::ClientPlan;
 use crate::clock::TimeBase;
 use nexbridge_client::{Environment, OperatorClient, Outcome, Receipt, Submission};
+use nexbridge_types::baseline::BaselineOrder;
 use nexbridge_types::{FleetParameters, SecretKey};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -17,17 +18,20 @@ pub struct Client {
 }
 
 impl Client {
+    /// `baseline` is the order of a schedule's client, unless it has failed to read the previous one.
     pub fn start(
         environment: Arc<dyn Environment>,
         time_base: TimeBase,
         plan: ClientPlan,
         secret: SecretKey,
         parameters: &FleetParameters,
+        baseline: Option<BaselineOrder>,
     ) -> Self {
         let record = CommandRecord {
             command: plan.command,
             key_index: plan.key_index,
             is_remote: plan.is_remote,
+            is_offset: plan.is_offset,
             given_s: time_base.to_seconds(environment.read_clock()),
             is_connected: plan.outage.is_zero(),
             outcome: Outcome::Unknown,
@@ -37,7 +41,8 @@ impl Client {
             delivering_gateways: Vec::new(),
         };
         log::debug!("{:.3} s: starting {plan:?}", record.given_s);
-        let operator = OperatorClient::with_environment(environment.clone(), secret, parameters);
+        let operator = OperatorClient::with_environment(environment.clone(), secret, parameters)
+            .with_offsets(plan.is_offset);
         if plan.is_remote {
             operator.mark_as_remote();
         }
@@ -47,7 +52,7 @@ impl Client {
             plan,
             record: Arc::new(Mutex::new(record)),
         };
-        (client.environment).spawn_task(Box::pin(client.clone().give_command(operator)));
+        (client.environment).spawn_task(Box::pin(client.clone().give_command(operator, baseline)));
         client
     }
 
@@ -59,9 +64,15 @@ impl Client {
         self.time_base.to_seconds(self.environment.read_clock())
     }
 
-    async fn give_command(self, operator: OperatorClient<()>) {
+    async fn give_command(self, operator: OperatorClient<()>, baseline: Option<BaselineOrder>) {
         let (power, duration) = match self.plan.command {
             Command::Setpoint { power, hold_s } => (power, Duration::from_secs_f64(hold_s)),
+            Command::Schedule { .. } => {
+                return match baseline {
+                    Some(order) => self.await_order(operator.submit_baseline(order)).await,
+                    None => self.record_answer(&Receipt::default()),
+                };
+            }
             Command::Stop => return self.await_order(operator.submit_stop()).await,
             Command::HandBack => return self.await_order(operator.submit_hand_back()).await,
             Command::Release => return self.await_order(operator.submit_release()).await,

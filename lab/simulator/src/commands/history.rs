@@ -11,6 +11,10 @@ pub enum Command {
         power: Power,
         hold_s: f64,
     },
+    /// It replaces every earlier one with this constant power, and resumes the baseline.
+    Schedule {
+        power: Power,
+    },
     Stop,
     Release,
     HandBack,
@@ -23,6 +27,8 @@ pub struct CommandRecord {
     pub key_index: usize,
     /// Whether its client acts as the IEC 104 station.
     pub is_remote: bool,
+    /// Whether it is a setpoint that adds to the schedule.
+    pub is_offset: bool,
     pub given_s: f64,
     /// Whether the client can connect to a gateway from the start.
     pub is_connected: bool,
@@ -34,6 +40,12 @@ pub struct CommandRecord {
     pub acknowledging_gateways: Vec<NodeId>,
     /// Those that have called it delivered.
     pub delivering_gateways: Vec<NodeId>,
+}
+
+impl CommandRecord {
+    pub fn is_schedule(&self) -> bool {
+        matches!(self.command, Command::Schedule { .. })
+    }
 }
 
 /// Each time is infinite until it has happened.
@@ -50,7 +62,7 @@ pub struct KeyRecord {
 pub struct BatterySample {
     pub site_id: NodeId,
     pub power: Power,
-    /// The fleet power of the setpoint that the site's process has.
+    /// The fleet's command that the site's process has.
     pub commanded_power: Option<Power>,
 }
 
@@ -61,6 +73,14 @@ pub struct Sample {
     /// Of the running gateways, those whose status shows a stop, and those whose status does not.
     pub stopped_gateway_count: usize,
     pub released_gateway_count: usize,
+    /// Whether every running gateway has an anchored fleet time.
+    pub is_time_anchored: bool,
+}
+
+impl Sample {
+    pub fn sum_power(&self) -> Power {
+        self.batteries.iter().map(|battery| battery.power).sum()
+    }
 }
 
 #[derive(Clone, Debug, Default)]

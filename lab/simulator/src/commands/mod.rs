@@ -16,9 +16,12 @@ use anyhow::Result;
 use client::Client;
 use connections::Connections;
 use executor::Executor;
-use history::History;
+use history::{Command, History};
 use keys::KeyAuthority;
+use nexbridge_client::{BaselineEdit, edit_baseline};
 use nexbridge_scenario::FaultAction;
+use nexbridge_types::baseline::{BaselineOrder, ScheduleStep};
+use nexbridge_types::{FleetTime, Power};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
@@ -104,6 +107,39 @@ struct ControlRoom {
 }
 
 impl ControlRoom {
+    /// Does what `nexbridge schedule import` and `resume` do before they sign. The steps span every plausible anchor.
+    fn prepare_schedule(
+        &self,
+        simulation: &mut Simulation,
+        plan: &ClientPlan,
+    ) -> Option<BaselineOrder> {
+        let Command::Schedule { power } = plan.command else {
+            return None;
+        };
+        let holders =
+            (simulation.fetch_statuses().into_iter()).filter(|status| status.holds_command);
+        let mut ids =
+            holders.map(|status| status.gateway.parse().expect("a status names its gateway"));
+        let id = ids.find(|id| plan.gateways.contains(id))?;
+        let response = simulation.update_host(id, |host, _| host.fetch_baseline())?;
+        let range = FleetTime::PLAUSIBLE_RANGE;
+        let steps = [
+            (range.start, power),
+            (FleetTime(range.end.0 - 1), Power::ZERO),
+        ]
+        .map(|(starts_at, power)| ScheduleStep {
+            starts_at,
+            power,
+            ramp: Power::ZERO,
+        });
+        let edits = [
+            BaselineEdit::InsertSteps(steps.into()),
+            BaselineEdit::Resume,
+        ];
+        let keys = &self.authority.get_manifest().parameters.operator_keys;
+        edit_baseline(response, keys, range.start, &edits).ok()
+    }
+
     fn apply_step(&mut self, simulation: &mut Simulation, step: &Step) -> Result<()> {
         let (_, time_base) = simulation.get_time();
         match step {
@@ -113,6 +149,7 @@ impl ControlRoom {
                 plan.clone(),
                 self.authority.get_secret(plan.key_index),
                 &self.authority.get_manifest().parameters,
+                self.prepare_schedule(simulation, plan),
             )),
             &Step::AddKey(key_index) => self.authority.add_key(simulation, key_index)?,
             &Step::RemoveKey(key_index) => self.authority.remove_key(simulation, key_index)?,

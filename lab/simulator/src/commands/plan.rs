@@ -38,6 +38,8 @@ pub struct ClientPlan {
     pub key_index: usize,
     /// Whether it acts as the IEC 104 station.
     pub is_remote: bool,
+    /// Whether its setpoint adds to the schedule.
+    pub is_offset: bool,
     /// The client's `--url`.
     pub gateways: Vec<NodeId>,
     /// Of a request, and of its reply.
@@ -108,6 +110,9 @@ pub fn generate_plan(seed: u64) -> Result<Plan> {
         }
         generator.add_burst_steps(start_s);
         generator.add_calm_commands(start_s + CALM_START_S);
+    }
+    if generator.rng.random() {
+        generator.add_layers();
     }
     let mut plan = generator.plan;
     (plan.scenario.faults).sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
@@ -259,6 +264,50 @@ impl Generator {
         }
     }
 
+    /// Turns some setpoints into offsets, and adds schedules to the bursts and to the calm after each.
+    fn add_layers(&mut self) {
+        for (_, step) in &mut self.plan.steps {
+            if let Step::StartClient(client) = step
+                && matches!(client.command, Command::Setpoint { .. })
+            {
+                client.is_offset = self.rng.random();
+            }
+        }
+        for index in 0..BURST_COUNT {
+            let start_s = 1.0 + index as f64 * BURST_SPACING_S;
+            let count = self.rng.random_range(1..=4);
+            let mut times_s = Vec::from_iter(
+                (0..count).map(|_| start_s + self.rng.random_range(0.0..BURST_LENGTH_S)),
+            );
+            times_s.push(start_s + CALM_START_S + 7.0);
+            for time_s in times_s {
+                self.current_keys = self.list_keys(time_s);
+                // Its remainder in steps of 10 kW, which the setpoints take, tells it from all others.
+                let power = Power(200_000 + 50 * self.plan.steps.len() as i64);
+                let command = Command::Schedule { power };
+                if time_s < start_s + BURST_LENGTH_S {
+                    self.add_random_client(time_s, command);
+                } else {
+                    let client = self.build_client(command);
+                    self.plan.steps.push((time_s, Step::StartClient(client)));
+                }
+            }
+        }
+    }
+
+    /// Returns the indexes of the operator keys in the newest revision at `time_s`.
+    fn list_keys(&self, time_s: f64) -> Vec<usize> {
+        let mut keys = vec![0];
+        for (_, step) in self.plan.steps.iter().filter(|step| step.0 <= time_s) {
+            match step {
+                Step::AddKey(index) => keys.push(*index),
+                Step::RemoveKey(index) => keys.retain(|key| key != index),
+                _ => {}
+            }
+        }
+        keys
+    }
+
     fn add_key_change(&mut self, time_s: f64) {
         let step = if self.current_keys.len() == 1 {
             self.current_keys.push(self.plan.key_count);
@@ -296,6 +345,7 @@ impl Generator {
             outage: Duration::ZERO,
             is_persistent: false,
             is_remote: false,
+            is_offset: false,
         }
     }
 

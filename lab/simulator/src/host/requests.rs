@@ -5,9 +5,10 @@ use crate::clock::TimeBase;
 use crate::command_services::CommandServices;
 use crate::process::{Process, Role};
 use anyhow::{Context, Result};
+use nexbridge_api::baseline::BaselineResponse;
 use nexbridge_api::{Acknowledgement, AnchorRequest, OperatorRequest, Refusal};
-use nexbridge_commands::StopService;
-use nexbridge_gateway::view::{FleetView, PendingAnswer, VerifiedRequest};
+use nexbridge_commands::{BaselineService, StopService};
+use nexbridge_gateway::view::{FleetView, OrderServices, PendingAnswer, VerifiedRequest};
 use nexbridge_protocol::Node;
 use nexbridge_types::{Instant, Manifest, Power, SecretKey};
 use std::sync::Arc;
@@ -47,10 +48,18 @@ impl Host {
         }
     }
 
-    /// Returns the power of the setpoint that the running process follows.
+    /// Returns the command that the running process follows.
     pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {
         let process = self.process.as_ref().filter(|_| !self.is_paused)?;
         (process.event_loop.node).get_commanded_power(process.clock.read(now))
+    }
+
+    /// `None` unless the host is a running gateway.
+    pub fn fetch_baseline(&self) -> Option<BaselineResponse> {
+        match &self.process.as_ref().filter(|_| !self.is_paused)?.role {
+            Role::Gateway(gateway, _) => Some(gateway.view.build_baseline_response()),
+            Role::Site(_) => None,
+        }
     }
 
     fn wake_process(&mut self, now: Instant) -> &mut Process {
@@ -62,7 +71,7 @@ impl Host {
 
     /// A refusal needs no answer, because the alarm that has caused the request stays.
     pub fn submit_anchor(&mut self, (now, time_base): (Instant, TimeBase), request: AnchorRequest) {
-        let wall_time = self.clock.read(now, time_base).wall_time;
+        let (self_id, wall_time) = (self.id, self.clock.read(now, time_base).wall_time);
         let process = self.wake_process(now);
         let body = serde_json::to_vec(&request).expect("a request is valid JSON");
         if let Role::Gateway(gateway, _) = &mut process.role
@@ -71,8 +80,11 @@ impl Host {
         {
             let (now, node) = (process.clock.read(now), &mut process.event_loop.node);
             // The process may have no command services, and an anchor needs none.
-            let stops = &mut StopService::new(parameters, Default::default(), None);
-            drop((gateway.view).handle_request(now, node, wall_time, stops, request));
+            let services = OrderServices {
+                stops: &mut StopService::new(parameters, Default::default(), None),
+                baseline: &mut BaselineService::new(self_id, parameters, Default::default()),
+            };
+            drop((gateway.view).handle_request(now, node, wall_time, services, request));
         }
     }
 
@@ -97,7 +109,7 @@ impl Host {
         let now = process.clock.read(now);
         let (view, node, services) = process.split_gateway();
         let request = VerifiedRequest::parse(path, body, view.get_parameters())?;
-        view.handle_request(now, node, wall_time, &mut services.stop, request)
+        view.handle_request(now, node, wall_time, services.get_order_services(), request)
     }
 
     /// # Panics
@@ -110,7 +122,7 @@ impl Host {
         let process = self.process.as_mut().expect("the process is running");
         let now = process.clock.read(now);
         let (view, node, services) = process.split_gateway();
-        let answer = view.poll_answer(now, node, &services.stop, pending);
+        let answer = view.poll_answer(now, node, services.get_order_services(), pending);
         answer.is_final.then_some(answer.acknowledgement)
     }
 

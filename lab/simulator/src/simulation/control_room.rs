@@ -55,6 +55,7 @@ impl Simulation<'_> {
             batteries: batteries.collect(),
             time_s: self.get_time_s(),
             stopped_gateway_count,
+            is_time_anchored: statuses.iter().all(|status| status.clocks.is_anchored),
             released_gateway_count: statuses.len() - stopped_gateway_count,
         }
     }

@@ -114,6 +114,9 @@ impl Simulation<'_> {
                 (Suspicion::VARIANTS.iter()).any(|suspicion| alarm.message == suspicion.to_string())
             });
         }
+        if settings.charge_target.is_some() {
+            self.record_recovery(time_s, &statuses);
+        }
         self.traces.status.push(build_status_row(time_s, &statuses));
     }
 

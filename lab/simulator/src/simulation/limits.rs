@@ -3,6 +3,7 @@
 
 use super::Simulation;
 use crate::host::requests::ProcessState;
+use crate::schedule::Action;
 use nexbridge_api::{LimitId, LimitRequest};
 use nexbridge_client::LimitSigner;
 use nexbridge_scenario::LimitChange;
@@ -54,12 +55,12 @@ impl Simulation<'_> {
 
     /// Returns whether all of `orders` are confirmed.
     fn submit_orders(&mut self, orders: &mut Orders) -> bool {
-        (orders.unconfirmed).take_if(|request| self.post_limit_order("v1/limits", request));
+        (orders.unconfirmed).take_if(|request| self.post_order("v1/limits", request));
         if orders.unconfirmed.is_some() {
             return false;
         }
         let releases = (self.build_limit_signer()).sign_releases(&orders.replaced_ids);
-        if (releases.iter()).all(|request| self.post_limit_order("v1/limits/release", request)) {
+        if (releases.iter()).all(|request| self.post_order("v1/limits/release", request)) {
             orders.replaced_ids.clear();
         }
         orders.replaced_ids.is_empty()
@@ -72,14 +73,18 @@ impl Simulation<'_> {
         }
         self.limit_changes.orders = orders;
         if !is_confirmed && !std::mem::replace(&mut self.limit_changes.is_retry_scheduled, true) {
-            let time = self.now + RETRY_PERIOD;
-            let index = self.actions.partition_point(|(other, _)| *other <= time);
-            (self.actions).insert(index, (time, crate::schedule::Action::RetryLimitOrders));
+            self.schedule_retry(Action::RetryLimitOrders);
         }
     }
 
+    pub(super) fn schedule_retry(&mut self, action: Action) {
+        let time = self.now + RETRY_PERIOD;
+        let index = self.actions.partition_point(|(other, _)| *other <= time);
+        self.actions.insert(index, (time, action));
+    }
+
     /// Returns whether a gateway has confirmed the order at once, as it does a repetition.
-    fn post_limit_order(&mut self, path: &str, request: &impl serde::Serialize) -> bool {
+    pub(super) fn post_order(&mut self, path: &str, request: &impl serde::Serialize) -> bool {
         let body = serde_json::to_vec(request).expect("a request is valid JSON");
         let (now, time_base) = self.get_time();
         let mut is_confirmed = false;

@@ -1,5 +1,6 @@
 //! Runs a scenario: advances the shards window by window, and applies setpoints and faults between windows.
 
+mod baseline;
 mod control_room;
 mod evidence;
 mod limits;
@@ -228,7 +229,7 @@ impl<'a> Simulation<'a> {
             options,
             world,
             shards,
-            operator: Operator::new(fleet.operator),
+            operator: Operator::new(fleet.operator, scenario.has_baseline()),
             authority_secret: fleet.authority,
             authority: None,
             actions: build_schedule(scenario, time_base),
@@ -240,7 +241,7 @@ impl<'a> Simulation<'a> {
             audit: Audit::default(),
             traces,
         };
-        if !scenario.list_limit_changes().is_empty() {
+        if !scenario.list_limit_changes().is_empty() || scenario.has_baseline() {
             simulation.enable_command_services();
         }
         if !scenario.relinks.is_empty() {
@@ -495,6 +496,7 @@ impl<'a> Simulation<'a> {
                     self.update_host(id, |host, _| host.submit_prices(now, &prices));
                 }
             }
+            Action::SubmitBaseline => self.submit_baseline(),
             Action::ChangeLimit(row) => self.change_limit(row),
             Action::RetryLimitOrders => self.retry_limit_orders(),
             Action::CommitChange(change) => {

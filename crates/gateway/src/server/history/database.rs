@@ -6,11 +6,14 @@ use rusqlite::Connection;
 use std::path::Path;
 
 /// They follow `SCHEMA`. A file's `user_version` counts those that it has; release 0.2.0 has the first, and 0.3.0 two.
-fn list_migrations() -> [String; 4] {
+fn list_migrations() -> [String; 5] {
     [
         "ALTER TABLE power ADD COLUMN min_age_ms INTEGER; ALTER TABLE power ADD COLUMN max_age_ms INTEGER;".into(),
         "ALTER TABLE power ADD COLUMN is_command_known INTEGER;".into(),
         "ALTER TABLE power ADD COLUMN ratio_mean_site_count INTEGER; ALTER TABLE power ADD COLUMN is_curve_from_ratio INTEGER; ALTER TABLE power ADD COLUMN pending_site_count INTEGER;".into(),
+        ["schedule_w", "recovery_w", "offset_w", "override_w", "stored_wh"]
+            .map(|name| format!("ALTER TABLE power ADD COLUMN {name} INTEGER;"))
+            .concat(),
         digests::build_migration(),
     ]
 }

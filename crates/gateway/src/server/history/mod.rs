@@ -48,7 +48,7 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
 pub(super) struct CommandRecord {
     pub time_ms: u64,
     pub sequence: u64,
-    /// `setpoint`, `stop` or `release`.
+    /// Such as `setpoint`, `offset` or `stop`.
     pub kind: &'static str,
     pub power_w: Option<i64>,
     pub operator_key: [u8; 32],
@@ -210,7 +210,7 @@ fn insert_status(connection: &Connection, status: &Status, is_command_known: boo
         delete_future_rows(connection, time_ms)?;
     }
     let mut insert = connection.prepare_cached(
-        "INSERT OR IGNORE INTO power VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+        "INSERT OR IGNORE INTO power VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
     )?;
     let row_count = insert.execute(params![
         time_ms as i64,
@@ -225,6 +225,11 @@ fn insert_status(connection: &Connection, status: &Status, is_command_known: boo
         measured.and_then(|status| status.ratio_mean_site_count),
         measured.and_then(|status| status.ratio_consensus.is_curve_from_ratio),
         measured.map(|status| status.pending_site_count),
+        status.layers.schedule_w,
+        status.layers.recovery_w,
+        status.layers.offset_w,
+        status.layers.override_w,
+        measured.and_then(|status| status.stored_wh),
     ])?;
     if row_count == 0 {
         return Ok(());
@@ -440,7 +445,7 @@ impl HistoryReader {
             HistoryTable::Power => (
                 POWER,
                 "power",
-                "commanded_w,delivered_w,shortfall_w,circulating_w,unreachable_site_count,min_age_ms,max_age_ms,is_command_known,ratio_mean_site_count,is_curve_from_ratio,pending_site_count",
+                "commanded_w,delivered_w,shortfall_w,circulating_w,unreachable_site_count,min_age_ms,max_age_ms,is_command_known,ratio_mean_site_count,is_curve_from_ratio,pending_site_count,schedule_w,recovery_w,offset_w,override_w,stored_wh",
             ),
             HistoryTable::Commands => (
                 COMMANDS,

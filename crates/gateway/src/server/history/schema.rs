@@ -11,7 +11,7 @@ pub(super) struct Table {
 
 pub(super) const POWER: Table = Table {
     name: "power",
-    columns: "time_ms, commanded_w, delivered_w, shortfall_w, circulating_w, unreachable_site_count, min_age_ms, max_age_ms, is_command_known, ratio_mean_site_count, is_curve_from_ratio, pending_site_count",
+    columns: "time_ms, commanded_w, delivered_w, shortfall_w, circulating_w, unreachable_site_count, min_age_ms, max_age_ms, is_command_known, ratio_mean_site_count, is_curve_from_ratio, pending_site_count, schedule_w, recovery_w, offset_w, override_w, stored_wh",
 };
 pub(super) const SCORES: Table = Table {
     name: "scores",

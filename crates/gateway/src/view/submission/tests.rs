@@ -1,9 +1,10 @@
 use super::*;
-use crate::view::VerifiedRequest;
 use crate::view::tests::build_stops;
+use crate::view::{OrderServices, VerifiedRequest};
 use nexbridge_api::{AnchorRequest, HandBackRequest, OperatorRequest, StopRequest};
 use nexbridge_commands::{
-    AnchorOrder, HandBack, MAX_STOP_COUNT, OrderId, Release, StopOrder, StopService,
+    AnchorOrder, BaselineService, HandBack, MAX_STOP_COUNT, OrderId, Release, StopOrder,
+    StopService,
 };
 use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest, build_setpoint};
 use nexbridge_protocol::{ClockReading, CommandState};
@@ -22,6 +23,7 @@ struct Gateway {
     view: FleetView,
     node: Node,
     stops: StopService,
+    baseline: BaselineService,
     now: Instant,
 }
 
@@ -53,6 +55,7 @@ impl Gateway {
         node.handle_clock_reading(NOW, reading);
         view.synchronize_node(NOW, &node, FLEET_TIME);
         Self {
+            baseline: BaselineService::new(view.id, &view.parameters, Default::default()),
             stops: StopService::new(&view.parameters, Default::default(), Some(OPERATOR_SECRET)),
             view,
             node,
@@ -115,7 +118,10 @@ impl Gateway {
                     self.now,
                     &mut self.node,
                     FLEET_TIME,
-                    &mut self.stops,
+                    OrderServices {
+                        stops: &mut self.stops,
+                        baseline: &mut self.baseline,
+                    },
                     request,
                 )
             });

@@ -22,6 +22,7 @@ fn build_record(command: Command, given_s: f64) -> CommandRecord {
         command,
         key_index: 0,
         is_remote: false,
+        is_offset: false,
         given_s,
         is_connected: true,
         outcome: Outcome::Delivered,
@@ -79,6 +80,7 @@ fn build_history(commands: &[CommandRecord], time_s: f64, state: FleetState) -> 
             }],
             stopped_gateway_count: usize::from(state == Stopped),
             released_gateway_count: usize::from(state != Stopped),
+            is_time_anchored: true,
         }],
     }
 }
@@ -246,5 +248,69 @@ fn station_commands_nothing_from_a_manual_setpoint_until_a_later_hand_back() {
             delivering_rules
         );
         assert_eq!(list_broken_rules(&commands, 35.0, Idle), idle_rules);
+    }
+}
+
+const SCHEDULE: Command = Command::Schedule { power: POWER };
+
+#[test]
+fn schedule_runs_until_a_stop_a_later_schedule_or_the_removal_of_its_key() {
+    let schedule = build_record(SCHEDULE, 1.0);
+    assert_eq!(
+        list_broken_rules(std::slice::from_ref(&schedule), 30.0, Delivering),
+        NO_RULES
+    );
+    assert_eq!(
+        list_broken_rules(std::slice::from_ref(&schedule), 30.0, Idle),
+        ["schedule_followed"]
+    );
+    let later = build_record(Command::Schedule { power: Power(1) }, 22.0);
+    let [stop, release] = [
+        build_record(Command::Stop, 10.0),
+        build_record(Command::Release, 12.0),
+    ];
+    for commands in [
+        vec![schedule.clone(), later],
+        vec![schedule.clone(), stop, release],
+        vec![sign_with_removed_key(schedule)],
+        vec![build_undelivered_record(SCHEDULE, 1.0, Outcome::Refused)],
+    ] {
+        assert_eq!(
+            list_broken_rules(&commands, 30.0, Delivering),
+            ["ended_schedule"]
+        );
+        assert_eq!(list_broken_rules(&commands, 30.0, Idle), NO_RULES);
+    }
+}
+
+#[test]
+fn offset_adds_to_the_schedule_but_not_while_a_plain_setpoint_holds() {
+    let schedule = build_record(
+        Command::Schedule {
+            power: Power(100_050),
+        },
+        1.0,
+    );
+    let build_offset = |hold_s| CommandRecord {
+        is_offset: true,
+        ..build_record(
+            Command::Setpoint {
+                power: Power(399_950),
+                hold_s,
+            },
+            27.0,
+        )
+    };
+    for (plain_s, hold_s, expected) in [
+        (15.0, 60.0, &[][..]),
+        (26.0, 60.0, &["overridden_offset"]),
+        (15.0, 0.5, &["expired_setpoint"]),
+    ] {
+        let commands = [
+            schedule.clone(),
+            build_record(OTHER_SETPOINT, plain_s),
+            build_offset(hold_s),
+        ];
+        assert_eq!(list_broken_rules(&commands, 30.0, Delivering), expected);
     }
 }

@@ -313,7 +313,7 @@ fn failed_write_does_not_change_whether_the_command_is_known() {
     writer.append_records(&records).unwrap();
     assert_eq!(
         export_table(directory.path(), HistoryTable::Power)[2],
-        "2027-01-15T08:00:01.000Z,0,,,,,,,1,,,"
+        "2027-01-15T08:00:01.000Z,0,,,,,,,1,,,,,,,,"
     );
 }
 

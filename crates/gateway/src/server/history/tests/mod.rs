@@ -74,7 +74,10 @@ fn score_counts_each_second_once_and_unmeasured_commands_as_undelivered() {
     );
     let lines = export_table(directory.path(), HistoryTable::Power);
     assert_eq!(lines.len(), 1 + 3_610);
-    assert_eq!(lines[3_600], "2027-01-15T08:59:59.000Z,1000,,,,,,,0,,,");
+    assert_eq!(
+        lines[3_600],
+        "2027-01-15T08:59:59.000Z,1000,,,,,,,0,,,,,,,,"
+    );
     let reader = HistoryReader::new(directory.path());
     assert_eq!(reader.read_scores(2).unwrap()[0].score, Some(0.8));
     let samples = reader
@@ -102,14 +105,14 @@ fn file_without_ages_keeps_its_rows_and_stores_the_ages_of_new_ones() {
     assert_eq!(
         export_table(directory.path(), HistoryTable::Power)[1..],
         [
-            "2027-01-15T08:00:00.000Z,5,4,1,0,0,,,,,,",
-            "2027-01-15T08:00:01.000Z,5,5,0,,,300,4350,1,,,0",
+            "2027-01-15T08:00:00.000Z,5,4,1,0,0,,,,,,,,,,,",
+            "2027-01-15T08:00:01.000Z,5,5,0,,,300,4350,1,,,0,,,,,",
         ]
     );
 }
 
 #[test]
-fn power_rows_state_the_sources_of_the_mean_and_of_the_curves_and_the_pending_sites() {
+fn power_rows_state_the_sources_of_the_totals_the_pending_sites_and_the_layers() {
     let directory = tempfile::tempdir().unwrap();
     let mut record = build_status(START_MS, 5, Some(5));
     let Record::Status(status) = &mut record else {
@@ -117,12 +120,16 @@ fn power_rows_state_the_sources_of_the_mean_and_of_the_curves_and_the_pending_si
     };
     status.ratio_mean_site_count = Some(30);
     status.pending_site_count = 7;
+    status.layers.schedule_w = Some(4);
+    status.layers.recovery_w = Some(-1);
+    status.layers.offset_w = Some(2);
+    status.stored_wh = Some(70);
     status.ratio_consensus.is_curve_from_ratio = Some(true);
     let mut writer = HistoryWriter::open(directory.path(), Arc::default()).unwrap();
     writer.append_records(&[record]).unwrap();
     let lines = export_table(directory.path(), HistoryTable::Power);
-    assert!(lines[0].ends_with(",ratio_mean_site_count,is_curve_from_ratio,pending_site_count"));
-    assert!(lines[1].ends_with(",30,1,7"), "{}", lines[1]);
+    assert!(lines[0].ends_with(",ratio_mean_site_count,is_curve_from_ratio,pending_site_count,schedule_w,recovery_w,offset_w,override_w,stored_wh"));
+    assert!(lines[1].ends_with(",30,1,7,4,-1,2,,70"), "{}", lines[1]);
 }
 
 #[test]
@@ -274,9 +281,12 @@ fn history_of_release_0_2_0_keeps_its_rows_and_takes_new_ones() {
     let lines = export_table(directory.path(), HistoryTable::Power);
     assert_eq!(
         lines[6],
-        "2027-01-09T21:18:39.000Z,2000000,0,0,0,0,716,,,,,"
+        "2027-01-09T21:18:39.000Z,2000000,0,0,0,0,716,,,,,,,,,,"
     );
-    assert_eq!(lines[8], "2027-01-09T21:18:41.000Z,5,5,0,,,300,4350,1,,,0");
+    assert_eq!(
+        lines[8],
+        "2027-01-09T21:18:41.000Z,5,5,0,,,300,4350,1,,,0,,,,,"
+    );
     for (table, row_count) in [
         (HistoryTable::Scores, 1),
         (HistoryTable::Commands, 1),

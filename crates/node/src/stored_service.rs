@@ -1,53 +1,82 @@
-//! Stores the stop service's orders in `stop.bin`, and shares the service with other threads.
+//! Stores the orders of the stop service and of the baseline service, and shares those with other threads.
 
 use crate::durable_file::{DurableFile, read_optional_file};
-use nexbridge_commands::{StopService, StopSummary, StoredOrders};
-use nexbridge_types::{
-    Channel, FleetParameters, Instant, SecretKey, Service, ServiceEvent, ServiceOutput,
+use nexbridge_commands::{
+    BaselineService, StopService, StopSummary, StoredBaseline, StoredOrders, StoredService,
 };
-use std::path::Path;
+use nexbridge_types::{
+    Channel, FleetParameters, Instant, NodeId, SecretKey, Service, ServiceEvent, ServiceOutput,
+};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-const FILE_NAME: &str = "stop.bin";
+const STOP_FILE_NAME: &str = "stop.bin";
+const BASELINE_FILE_NAME: &str = "baseline.bin";
 
-struct State {
-    service: StopService,
-    /// It counts its versions as [`StopService::poll_store`] does.
+struct State<S> {
+    service: S,
+    /// It counts its versions as [`StoredService::poll_store`] does.
     file: DurableFile,
 }
 
-/// The node's stop service. Clones share it.
-#[derive(Clone)]
-pub struct StopHandle(Arc<Mutex<State>>);
+/// A service and its file. Clones share them. The neighbors supply the orders again, so an unreadable file does not
+/// prevent a start.
+pub struct ServiceHandle<S>(Arc<Mutex<State<S>>>);
+
+pub type StopHandle = ServiceHandle<StopService>;
+pub type BaselineHandle = ServiceHandle<BaselineService>;
+
+impl<S> Clone for ServiceHandle<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
 
 impl StopHandle {
-    /// The neighbors supply the orders again, so an unreadable file does not prevent a start.
     pub(crate) fn open(
         data_directory: &Path,
         parameters: &FleetParameters,
         gateway_secret: Option<SecretKey>,
     ) -> Self {
-        let path = data_directory.join(FILE_NAME);
+        let path = data_directory.join(STOP_FILE_NAME);
         let stored = read_optional_file(&path, |content| StoredOrders::decode(content, parameters));
-        Self(Arc::new(Mutex::new(State {
-            service: StopService::new(parameters, stored.unwrap_or_default(), gateway_secret),
-            file: DurableFile::new(path),
-        })))
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("no holder of the lock panics")
-    }
-
-    /// Calls `operation` under the lock, once the service knows which of its writes are stored.
-    pub fn with_service<T>(&self, operation: impl FnOnce(&mut StopService) -> T) -> T {
-        let State { service, file } = &mut *self.lock_state();
-        service.handle_stored(file.get_stored_version());
-        operation(service)
+        Self::new(
+            StopService::new(parameters, stored.unwrap_or_default(), gateway_secret),
+            path,
+        )
     }
 
     pub fn get_summary(&self) -> Arc<StopSummary> {
         self.lock_state().service.get_summary()
+    }
+}
+
+impl BaselineHandle {
+    pub(crate) fn open(data_directory: &Path, parameters: &FleetParameters, id: NodeId) -> Self {
+        let path = data_directory.join(BASELINE_FILE_NAME);
+        let stored = read_optional_file(&path, StoredBaseline::decode);
+        Self::new(
+            BaselineService::new(id, parameters, stored.unwrap_or_default()),
+            path,
+        )
+    }
+}
+
+impl<S: StoredService> ServiceHandle<S> {
+    fn new(service: S, path: PathBuf) -> Self {
+        let file = DurableFile::new(path);
+        Self(Arc::new(Mutex::new(State { service, file })))
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State<S>> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+
+    /// Calls `operation` under the lock, once the service knows which of its writes are stored.
+    pub fn with_service<T>(&self, operation: impl FnOnce(&mut S) -> T) -> T {
+        let State { service, file } = &mut *self.lock_state();
+        service.handle_stored(file.get_stored_version());
+        operation(service)
     }
 
     /// Returns why the newest orders are not on the disk, while writes fail.
@@ -65,7 +94,7 @@ impl StopHandle {
     }
 }
 
-impl Service for StopHandle {
+impl<S: StoredService> Service for ServiceHandle<S> {
     fn get_channel(&self) -> Option<Channel> {
         self.lock_state().service.get_channel()
     }
@@ -76,8 +105,8 @@ impl Service for StopHandle {
 
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
         let mut state = self.lock_state();
-        // A site confirms a limit only once it is stored.
-        if state.service.check_storage().is_err() {
+        // A node confirms a limit or a baseline only once it is stored.
+        if state.service.has_unstored_content() {
             let version = state.file.get_stored_version();
             state.service.handle_stored(version);
         }
@@ -124,7 +153,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let mut handle = StopHandle::open(directory.path(), &parameters, Some(OPERATOR_SECRET));
         // No file can replace a directory.
-        let path = directory.path().join(FILE_NAME);
+        let path = directory.path().join(STOP_FILE_NAME);
         std::fs::create_dir(&path).unwrap();
         let link_up = ServiceEvent::LinkUp {
             peer: NodeId(0),

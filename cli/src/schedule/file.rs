@@ -1,0 +1,286 @@
+//! The CSV file of `schedule import`.
+
+use crate::time_column::{
+    ENTSO_E_ZONES, Layout, TimeError, TimeOptions, TimedRow, read_timed_rows,
+};
+use nexbridge_tables::FileError;
+use nexbridge_tables::table::Row;
+use nexbridge_types::baseline::{MAX_STEP_COUNT, Schedule, ScheduleStep};
+use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
+use nexbridge_types::{FleetTime, Power};
+use std::collections::BTreeMap;
+use std::path::Path;
+
+const TIME_COLUMNS: [&[&str]; 4] = [&["start_time"], &["start"], &["from"], &["time"]];
+const END_COLUMNS: [&str; 3] = ["end_time", "end", "to"];
+const RAMP_COLUMN: &str = "ramp_mw_per_min";
+/// The power columns, and then the ramp's.
+const NUMBER_COLUMNS: &[&str] = &[
+    "power_mw",
+    "power_kw",
+    "schedule_mw",
+    "schedule_kw",
+    "mw",
+    RAMP_COLUMN,
+];
+
+#[derive(Clone, Copy, PartialEq)]
+struct Period {
+    step: ScheduleStep,
+    end: Option<FleetTime>,
+}
+
+fn parse_power_cell(row: &Row, column: &str, is_signed: bool) -> Result<Option<Power>, FileError> {
+    let watts_per_unit = if column.ends_with("kw") { 1e3 } else { 1e6 };
+    let maximum = MAX_SETPOINT_POWER.0 as f64 / watts_per_unit;
+    let number = row.get_optional_number(column, -maximum * f64::from(is_signed)..=maximum)?;
+    Ok(number.map(|number| Power((number * watts_per_unit).round() as i64)))
+}
+
+fn find_power_column(row: &Row) -> Result<&'static str, FileError> {
+    let names = row.get_column_names();
+    let known = (NUMBER_COLUMNS.iter())
+        .filter(|name| **name != RAMP_COLUMN && names.iter().any(|other| other == *name));
+    match Vec::from_iter(known)[..] {
+        [name] => Ok(name),
+        [first, second, ..] => Err(row.build_error(format!(
+            "both {first} and {second} could be the power; remove one"
+        ))),
+        [] => Err(row.build_error(format!(
+            "none of the columns {} is read as a power; name one power_mw or power_kw, with discharge positive",
+            names.join(", ")
+        ))),
+    }
+}
+
+/// Returns valid steps, the last of which ends the file's time. `ramp` is that of the rows without their own.
+pub fn read_schedule_file(
+    path: &Path,
+    ramp: Power,
+    options: &TimeOptions,
+) -> Result<Vec<ScheduleStep>, FileError> {
+    let own_layouts = TIME_COLUMNS.map(|column| Layout::new(column, NUMBER_COLUMNS));
+    let market_layouts = ENTSO_E_ZONES.map(|zone| Layout::from_entso_e(zone, NUMBER_COLUMNS));
+    let layout = Layout::detect(path, &[own_layouts, market_layouts].concat())?;
+    let (mut periods, time_column) = (BTreeMap::new(), layout.get_time_column());
+    let read_row = |TimedRow { row, start, end }: TimedRow| {
+        let column = find_power_column(row)?;
+        let power = parse_power_cell(row, column, true)?;
+        // A list of 24 hours a day has an empty row for the hour that daylight saving time skips.
+        if start == Err(TimeError::Skipped) && power.is_none_or(|power| power == Power::ZERO) {
+            return Ok(());
+        }
+        let step = ScheduleStep {
+            starts_at: start.map_err(|error| row.reject_value(time_column, error))?,
+            power: power.ok_or_else(|| {
+                row.build_error(format!("{column} is empty; write 0 for no power"))
+            })?,
+            ramp: parse_power_cell(row, RAMP_COLUMN, false)?.unwrap_or(ramp),
+        };
+        let end = end.map_err(|error| row.build_error(format!("the end of the period {error}")))?;
+        match periods.insert(step.starts_at, (row.line, Period { step, end })) {
+            Some((line, other)) if other != (Period { step, end }) => {
+                Err(row.reject_value(time_column, format!("has another power in line {line}")))
+            }
+            _ => Ok(()),
+        }
+    };
+    read_timed_rows(
+        path,
+        layout,
+        &END_COLUMNS,
+        MAX_STEP_COUNT,
+        options,
+        read_row,
+    )?;
+    let (lines, periods): (Vec<_>, Vec<_>) = periods.into_values().unzip();
+    let last_line = *lines
+        .last()
+        .ok_or_else(|| FileError::new(path, "the file has no rows"))?;
+    let file_end = find_file_end(&periods)
+        .map_err(|reason| FileError::new(path, reason).at_line(last_line))?;
+    let (mut steps, mut step_lines) = (Vec::new(), Vec::new());
+    for (index, Period { step, end }) in periods.iter().enumerate() {
+        let gap_start = match periods.get(index + 1) {
+            Some(next) => end.filter(|end| *end < next.step.starts_at),
+            None => file_end,
+        };
+        steps.push(*step);
+        steps.extend(gap_start.map(|starts_at| ScheduleStep {
+            starts_at,
+            power: Power::ZERO,
+            ..*step
+        }));
+        step_lines.resize(steps.len(), lines[index]);
+    }
+    let schedule = Schedule(steps);
+    (schedule.check_steps())
+        .map_err(|(index, error)| FileError::new(path, error).at_line(step_lines[index]))?;
+    Ok(schedule.0)
+}
+
+/// Returns the end of the last of `periods`, or `None` if that row only marks the end of the others.
+fn find_file_end(periods: &[Period]) -> Result<Option<FleetTime>, &'static str> {
+    let last = periods.last().expect("the caller has checked for a row");
+    let mut lengths_ms =
+        (periods.windows(2)).map(|pair| pair[1].step.starts_at.0 - pair[0].step.starts_at.0);
+    let common_ms =
+        (lengths_ms.next()).filter(|first_ms| lengths_ms.all(|length_ms| length_ms == *first_ms));
+    // Two rows show no period of a list.
+    let is_marker = last.step.power == Power::ZERO && (periods.len() <= 2 || common_ms.is_none());
+    match (last.end, common_ms) {
+        (Some(end), _) => Ok(Some(end)),
+        _ if is_marker && periods.len() > 1 => Ok(None),
+        (None, Some(length_ms)) => Ok(Some(FleetTime(last.step.starts_at.0 + length_ms))),
+        (None, None) => Err(
+            "the rows are not evenly spaced, so the last one has no end; check for a missing row, or add a column end_time or a last row with 0",
+        ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use jiff::tz::TimeZone;
+    use nexbridge_api::quantity::parse_time;
+
+    /// Returns the minutes from `origin`, and the powers in kW.
+    fn read_steps(text: &str, origin: &str) -> Result<Vec<(i64, i64)>, String> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(file.path(), text).unwrap();
+        let options = TimeOptions {
+            time_zone: Some(TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap()),
+            date_order: None,
+        };
+        let steps = read_schedule_file(file.path(), Power::ZERO, &options);
+        let origin_ms = parse_time(origin).unwrap();
+        let convert_step = |step: ScheduleStep| {
+            (
+                (step.starts_at.0 as i64 - origin_ms) / 60_000,
+                step.power.0 / 1_000,
+            )
+        };
+        Ok(steps
+            .map_err(|error| error.to_string())?
+            .into_iter()
+            .map(convert_step)
+            .collect())
+    }
+
+    #[test]
+    fn spellings_of_one_schedule_give_the_same_steps() {
+        for text in [
+            "start_time,power_mw\n2027-01-31T07:00Z,1.5\n2027-01-31T07:15Z,-2\n",
+            "Day-ahead\r\nStart;Power (kW)\r\n31.01.2027 08:15;-2000\r\n\r\n31.01.2027 08:00;1500\r\n",
+            "From,To,MW\n31/01/2027 08:00,31/01/2027 08:15,1.5\n31/01/2027 08:15,08:30,(2)\n",
+            "MTU (UTC),Schedule (MW)\n31/01/2027 07:00 - 31/01/2027 07:15,1.5\n31/01/2027 07:15 - 31/01/2027 07:30,-2\n",
+            "time,power_mw\n2027-01-31T08:00+01:00 - 08:15,1.5\n2027-01-31 07:15 - 07:30 UTC,-2\n",
+        ] {
+            let expected = vec![(0, 1_500), (15, -2_000), (30, 0)];
+            assert_eq!(
+                read_steps(text, "2027-01-31T07:00Z"),
+                Ok(expected),
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
+    fn days_of_92_and_100_quarter_hours_keep_every_row() {
+        let spring = Vec::from_iter((0..24).filter(|hour| *hour != 2));
+        let autumn = Vec::from_iter((0..3).chain(2..24));
+        for (date, origin, hours, row_count) in [
+            ("28.03.2027", "2027-03-27T23:00Z", spring, 92),
+            ("31.10.2027", "2027-10-30T22:00Z", autumn, 100),
+        ] {
+            for has_ends in [false, true] {
+                let mut text = String::from("start_time;power_kw\n");
+                let starts = hours
+                    .iter()
+                    .flat_map(|hour| [0, 15, 30, 45].map(|minute| hour * 60 + minute));
+                for (index, start) in starts.enumerate() {
+                    let [start, end] = [start, start + 15]
+                        .map(|time| format!("{:02}:{:02}", time / 60, time % 60));
+                    let end = if has_ends {
+                        format!(" - {end}")
+                    } else {
+                        String::new()
+                    };
+                    text += &format!("{date} {start}{end};{}\n", index + 1);
+                }
+                let expected =
+                    (0..=row_count).map(|index| (15 * index, (index + 1) % (row_count + 1)));
+                assert_eq!(read_steps(&text, origin), Ok(expected.collect()), "{text}");
+            }
+        }
+    }
+
+    #[test]
+    fn time_between_periods_has_no_power_and_a_row_without_an_end_holds() {
+        for (rows, expected) in [
+            (
+                "08:00 - 09:00,1\n2027-01-31 12:00 - 13:00,2",
+                vec![(0, 1_000), (60, 0), (240, 2_000), (300, 0)],
+            ),
+            (
+                "08:00-09:00,1\n2027-01-31 13:00-14:00,2",
+                vec![(0, 1_000), (60, 0), (300, 2_000), (360, 0)],
+            ),
+            (
+                "08:00,1\n2027-01-31 09:00,2\n2027-01-31 12:00,0",
+                vec![(0, 1_000), (60, 2_000), (240, 0)],
+            ),
+            ("08:00,1\n2027-01-31 09:00,0", vec![(0, 1_000), (60, 0)]),
+        ] {
+            let text = format!("start_time,power_mw\n2027-01-31 {rows}\n");
+            assert_eq!(
+                read_steps(&text, "2027-01-31T07:00Z"),
+                Ok(expected),
+                "{rows}"
+            );
+        }
+    }
+
+    #[test]
+    fn doubtful_files_are_refused_with_their_cause() {
+        for (columns, rows, expected) in [
+            ("energy_mwh", "08:00,1", "is read as a power"),
+            ("power_mw,power_kw", "08:00,1,1000", "could be the power"),
+            ("power_mw", "08:00,1", "has no end"),
+            (
+                "power_mw",
+                "08:00,1\n2027-01-31 08:15,2\n2027-01-31 08:45,3",
+                "line 4: the rows are not evenly",
+            ),
+            (
+                "power_mw",
+                "08:00,1\n2027-01-31 08:15,",
+                "line 3: power_mw is empty",
+            ),
+            (
+                "power_mw",
+                "08:00,1\n2027-01-31 08:00,2",
+                "another power in line 2",
+            ),
+            (
+                "power_mw,end_time",
+                "08:00,1,2027-01-30 09:00",
+                "is not after its start",
+            ),
+            (
+                "power_mw,end_time",
+                "08:00,1,noon",
+                "the end of the period is not a time",
+            ),
+            (
+                "power_mw,ramp_mw_per_min",
+                "08:00,20,1\n2027-01-31 08:15,0,",
+                "line 2: its ramp does not reach",
+            ),
+        ] {
+            let text = format!("start_time,{columns}\n2027-01-31 {rows}\n");
+            let message = read_steps(&text, "2027-01-31").unwrap_err();
+            assert!(message.contains(expected), "{text}: {message}");
+        }
+    }
+}

@@ -1,0 +1,321 @@
+//! Replicates the operator's newest baseline order to every node, which stores it.
+//!
+//! A node sends its order to each neighbor when it changes, and in each new session. A fleet that has never had one sends
+//! nothing. See `journal/baseline-layers.md`.
+
+#[cfg(test)]
+mod tests;
+
+use crate::{Refusal, RefusalCode, StoredService, UnconfirmedOrder};
+use nexbridge_types::baseline::{BaselineOrder, HeldBaseline, RECOVERY_LEAD_RANGE_S};
+use nexbridge_types::keys::SignerKey;
+use nexbridge_types::{
+    Channel, FleetParameters, GatewaySet, Instant, NodeId, Service, ServiceEvent, ServiceOutput,
+    Signed,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+const FILE_VERSION: u8 = 1;
+/// How often a gateway asks whether its write has finished.
+const STORE_POLL_PERIOD: Duration = Duration::from_millis(20);
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Order(Signed<BaselineOrder>),
+    /// The sender has refused an order, and its keys have changed since.
+    Request,
+    /// Between gateways.
+    Progress {
+        floor: u64,
+        stored_sequence: u64,
+    },
+}
+
+/// A node's file.
+#[derive(Default, Serialize, Deserialize)]
+pub struct StoredBaseline {
+    floor: u64,
+    order: Option<Signed<BaselineOrder>>,
+}
+
+impl StoredBaseline {
+    /// The version, the BLAKE3 hash of the rest, and the value. A damaged floor would spread to the other gateways.
+    fn encode(&self) -> Vec<u8> {
+        let value = encode_value(self);
+        [&[FILE_VERSION][..], blake3::hash(&value).as_bytes(), &value].concat()
+    }
+
+    pub fn decode(content: &[u8]) -> anyhow::Result<Self> {
+        let ((version, hash), value) = postcard::take_from_bytes::<(u8, [u8; 32])>(content)?;
+        anyhow::ensure!(
+            version == FILE_VERSION && blake3::hash(value) == hash,
+            "it is damaged, or not of version {FILE_VERSION}"
+        );
+        Ok(postcard::from_bytes(value)?)
+    }
+}
+
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("encoding into a Vec is infallible")
+}
+
+/// Checks what every node requires of an order's values.
+pub fn check_baseline_ranges(order: &BaselineOrder) -> Result<(), Refusal> {
+    let message = if let Err((index, error)) = order.schedule.check_steps() {
+        format!("steps[{index}]: {error}")
+    } else if order.charge_target.is_some_and(|target| !target.is_valid()) {
+        format!(
+            "charge_target needs a stored_permille of at most 1000, a max_power_w above 0, and a lead_s in {RECOVERY_LEAD_RANGE_S:?}"
+        )
+    } else {
+        return Ok(());
+    };
+    Err(Refusal::new(RefusalCode::InvalidRequest, message))
+}
+
+pub struct BaselineService {
+    id: NodeId,
+    fleet_id: [u8; 16],
+    operator_keys: Vec<SignerKey>,
+    gateways: GatewaySet,
+    order: Option<Arc<Signed<BaselineOrder>>>,
+    /// At a gateway, the highest sequence that any gateway has admitted. It outlasts that order's key.
+    floor: u64,
+    has_refused_order: bool,
+    /// The neighbors with a session, each with the `stored_sequence` that it has stated.
+    peers: BTreeMap<NodeId, u64>,
+    stored_sequence: u64,
+    is_store_due: bool,
+    written_version: u64,
+    /// `None` while the newest content is on the disk.
+    store_poll_at: Option<Instant>,
+    outputs: VecDeque<ServiceOutput>,
+}
+
+impl BaselineService {
+    /// `stored` is the default at a node without a readable file.
+    pub fn new(id: NodeId, parameters: &FleetParameters, stored: StoredBaseline) -> Self {
+        let mut service = Self {
+            id,
+            fleet_id: parameters.fleet_id,
+            operator_keys: parameters.operator_keys.clone(),
+            gateways: parameters.gateways,
+            order: None,
+            floor: stored.floor,
+            has_refused_order: false,
+            peers: BTreeMap::new(),
+            stored_sequence: 0,
+            is_store_due: false,
+            written_version: 0,
+            store_poll_at: None,
+            outputs: VecDeque::new(),
+        };
+        if let Some(order) = stored.order {
+            service.merge_order(order);
+        }
+        service.stored_sequence = service.get_sequence();
+        (service.outputs).push_back(ServiceOutput::ApplyBaseline(service.get_held()));
+        service
+    }
+
+    fn get_sequence(&self) -> u64 {
+        self.order.as_ref().map_or(0, |order| order.value.sequence)
+    }
+
+    pub fn get_held(&self) -> HeldBaseline {
+        HeldBaseline {
+            order: self.order.clone(),
+            highest_sequence: self.floor.max(self.get_sequence()),
+        }
+    }
+
+    /// Adds an order that this gateway has admitted.
+    pub fn submit_order(&mut self, order: Signed<BaselineOrder>) {
+        let sequence = order.value.sequence;
+        if self.merge_order(order) {
+            self.send_order(|_| true);
+        } else if sequence <= self.floor {
+            return;
+        }
+        self.floor = self.floor.max(sequence);
+        self.apply_change();
+    }
+
+    /// Succeeds if this gateway and a gateway majority have stored the order with `sequence`.
+    pub fn check_delivery(&self, sequence: u64) -> Result<(), UnconfirmedOrder> {
+        let holders = (self.peers.iter()).filter(|(_, stored)| **stored == sequence);
+        let holders = GatewaySet::from_iter(holders.map(|(id, _)| *id).chain([self.id]));
+        if self.get_sequence() != sequence {
+            Err(UnconfirmedOrder::Superseded)
+        } else if self.stored_sequence != sequence {
+            Err(UnconfirmedOrder::NotStored)
+        } else if !holders.is_majority_of(self.gateways) {
+            Err(UnconfirmedOrder::NoMajority)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns whether `signed` is valid, and has become the newest.
+    fn merge_order(&mut self, signed: Signed<BaselineOrder>) -> bool {
+        // The signature breaks a tie between two operators.
+        let get_key =
+            |signed: &Signed<BaselineOrder>| (signed.value.sequence, signed.signature.to_bytes());
+        let order = &signed.value;
+        if order.sequence < self.floor
+            || self.order.as_deref().map(get_key) >= Some(get_key(&signed))
+        {
+            return false;
+        }
+        if order.fleet_id != self.fleet_id
+            || !self.operator_keys.contains(&order.operator_key)
+            || check_baseline_ranges(order).is_err()
+            || !signed.is_signed_by(&order.operator_key)
+        {
+            self.has_refused_order = true;
+            return false;
+        }
+        self.order = Some(Arc::new(signed));
+        true
+    }
+
+    fn apply_change(&mut self) {
+        (self.outputs).push_back(ServiceOutput::ApplyBaseline(self.get_held()));
+        (self.is_store_due, self.store_poll_at) = (true, Some(Instant::default()));
+        self.send_progress(|_| true);
+    }
+
+    fn send_message(&mut self, message: &Message, is_recipient: impl Fn(NodeId) -> bool) {
+        let payload = encode_value(message);
+        for &peer in self.peers.keys().filter(|peer| is_recipient(**peer)) {
+            let payload = payload.clone();
+            (self.outputs).push_back(ServiceOutput::SendReliable { peer, payload });
+        }
+    }
+
+    fn send_order(&mut self, is_recipient: impl Fn(NodeId) -> bool) {
+        if let Some(order) = self.order.as_deref().cloned() {
+            self.send_message(&Message::Order(order), is_recipient);
+        }
+    }
+
+    /// It follows the order on the same stream, so no gateway has a floor that merely precedes its order.
+    fn send_progress(&mut self, is_recipient: impl Fn(NodeId) -> bool) {
+        let (floor, stored_sequence) = (self.floor, self.stored_sequence);
+        if floor > 0 {
+            let message = Message::Progress {
+                floor,
+                stored_sequence,
+            };
+            self.send_message(&message, |peer| peer.is_gateway() && is_recipient(peer));
+        }
+    }
+
+    fn handle_message(&mut self, sender: NodeId, message: Message) {
+        match message {
+            Message::Order(order) => {
+                if self.merge_order(order) {
+                    self.send_order(|peer| peer != sender);
+                    self.apply_change();
+                }
+            }
+            Message::Request => self.send_order(|peer| peer == sender),
+            Message::Progress {
+                floor,
+                stored_sequence,
+            } if self.id.is_gateway() && sender.is_gateway() => {
+                self.peers.insert(sender, stored_sequence);
+                if floor > self.floor {
+                    self.floor = floor;
+                    self.order.take_if(|order| order.value.sequence < floor);
+                    self.apply_change();
+                }
+            }
+            Message::Progress { .. } => {}
+        }
+    }
+
+    fn apply_parameters(&mut self, parameters: &FleetParameters) {
+        self.gateways = parameters.gateways;
+        if self.operator_keys == parameters.operator_keys {
+            return;
+        }
+        self.operator_keys.clone_from(&parameters.operator_keys);
+        let keys = &self.operator_keys;
+        let removed = (self.order).take_if(|order| !keys.contains(&order.value.operator_key));
+        if removed.is_some() {
+            self.apply_change();
+        }
+        // The removed key's order may have outranked a valid one.
+        if std::mem::take(&mut self.has_refused_order) || removed.is_some() {
+            self.send_message(&Message::Request, |_| true);
+        }
+    }
+}
+
+impl StoredService for BaselineService {
+    fn poll_store(&mut self) -> Option<Vec<u8>> {
+        std::mem::take(&mut self.is_store_due).then(|| {
+            self.written_version += 1;
+            let (floor, order) = (self.floor, self.order.as_deref().cloned());
+            StoredBaseline { floor, order }.encode()
+        })
+    }
+
+    fn handle_stored(&mut self, version: u64) {
+        if version == self.written_version
+            && !self.is_store_due
+            && self.store_poll_at.take().is_some()
+        {
+            self.stored_sequence = self.get_sequence();
+            self.send_progress(|_| true);
+        }
+    }
+
+    fn has_unstored_content(&self) -> bool {
+        self.store_poll_at.is_some()
+    }
+}
+
+impl Service for BaselineService {
+    fn get_channel(&self) -> Option<Channel> {
+        Some(Channel::Baseline)
+    }
+
+    fn handle_event(&mut self, _now: Instant, event: &ServiceEvent) {
+        match event {
+            &ServiceEvent::LinkUp {
+                peer: new_peer,
+                is_new_session: true,
+            } => {
+                self.peers.insert(new_peer, 0);
+                self.send_order(|peer| peer == new_peer);
+                self.send_progress(|peer| peer == new_peer);
+            }
+            ServiceEvent::Message { peer, payload } => {
+                if let Ok(message) = postcard::from_bytes(payload) {
+                    self.handle_message(*peer, message);
+                }
+            }
+            ServiceEvent::ManifestChanged(manifest) => {
+                let neighbors = &manifest.neighbors;
+                (self.peers).retain(|peer, _| neighbors.iter().any(|member| member.id == *peer));
+                self.apply_parameters(&manifest.parameters);
+            }
+            _ => {}
+        }
+    }
+
+    fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        self.store_poll_at = self.store_poll_at.map(|_| now + STORE_POLL_PERIOD);
+        self.outputs.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        // No answer waits for a site's write.
+        self.store_poll_at.filter(|_| self.id.is_gateway())
+    }
+}

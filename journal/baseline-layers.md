@@ -1,0 +1,46 @@
+# A schedule that every site holds, and the layers of the command
+
+## Problem
+
+A day-ahead schedule needed the operator's own script, and the power ended 10 s after that script. With 10 MW held, a regulation request
+of 2 MW gave 2 MW instead of 12, and then 0. Zero-mean regulation emptied the fleet in about 42 hours, and no figure showed it.
+
+## Decision
+
+[The manual](../docs/schedule.md#how-it-works) has the rules. Only the chosen options were built; the others were rejected by reasoning.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who turns the schedule into power | A gateway signs a setpoint per step. Sites could not trace it to an operator, and every step of a ramp would be a flood. Proofs of single steps under a signed Merkle root fix only the first | Every node holds the signed order and evaluates it. A step costs no datagram |
+| Where it is stored | The settlement log, which waits for every gateway after a blackout. The stop's register, which keeps every order until a release names it, and whose model check would need a third kind | A register of its own with the highest rank. Sites store it too, so it outlasts the gateways' disks |
+| An import beside today's steps | One order per import, which needs a merge at every node, and a rule for when each may go | The client edits the whole order and signs it again. A gateway refuses it if another has come between |
+| A superseded order, which never expires | Only the rank. A site that has missed the newest order would deliver the old one | The announcement names the rank. An older order still counts while it has the announced power, so importing tomorrow's steps takes no site out of service |
+| The suspension | Compare the order's rank with the release's. A rank may lead by 0.3 s, and so outlast a quick stop | The order names the release that its signer has seen |
+| The offset | A second flood with ranks, a floor and a ticket of its own | A flag of the setpoint. A plain setpoint locks offsets out by the mechanism of the station's lock |
+| The early start | Each site's own step time. Sites would write at different instants, and the holds assume that they write together | 0.25 s for all. Sites with overdrive are then up to 0.2 s early, and slow inverters late |
+| The recovery | A loop in a client, which is the script again. Each site computing it from its own mean, so that their sum is not one command | The initiator decides it, and each site bounds it by the order |
+
+The announcement's stop field became an enum and its lock a set of flags, so a fleet without an order sends the same bytes as before.
+
+## The stored energy
+
+My first figure was the mean, rounded to a step that shrinks with the fleet. But a reader who knows the power can time the crossing of a threshold,
+and then has the exact mean before and after a site leaves. The unit test's control does that, and finds the site's level to under 1 point at every fleet size.
+The thresholds now follow from the membership digest, which all gateways share and no response shows, and the same reader stays above 5 points.
+
+Each figure can be safe by itself and not together. With steps of 20 points over the site count, the status's sustainable power and stored energy
+together gave a leaving site among 8 fast ones to 4.88 points, where the first alone gave 5.09. Below 9 sites the step is therefore twice as large, which gives 5.08.
+
+## What went wrong
+
+- At first a site balanced only while an announcement said that the baseline runs. In an island no gateway says so, so a restarted site was idle, and the others
+  counted on its balancing flow: the island delivered 0.9 MW (`--schedule` seed 58). Activity now follows from the order alone, which floods like a setpoint.
+- A gateway that has just started shows the offset without the schedule. The status checker allowed only whole commands of the past, and failed 6 of 60 seeds.
+  Near a fault it now allows a sum of past values of the layers.
+- My first simulated day left the charge target by 6.8 points. Its 11 unequal sites count as fewer than 10, so the figure had steps of 4 points.
+
+## Result
+
+- The command campaign, in which half of the seeds have offsets and schedules, passed seeds 0 to 99.
+- In the simulated day above, P1 to P4 held, and the last announced step was reached 0.16 s before its time.
+- `variants` made 126 copies of a schedule file. The import read 98 as expected, rejected 28 with a cause, and misread none.
