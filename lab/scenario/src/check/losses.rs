@@ -4,7 +4,7 @@ use super::Run;
 use super::ramp::compute_deadline_s;
 use super::run::Snapshot;
 use super::timing::find_derate_onsets;
-use crate::{Fault, Settings};
+use crate::{Fault, FaultAction, Settings};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -160,6 +160,7 @@ pub(super) fn has_dense_snapshots(run: &Run) -> bool {
 /// Returns the losses by ascending start.
 pub(super) fn list_losses(run: &Run) -> Vec<Loss> {
     let mut losses = list_outage_losses(run);
+    losses.extend(iterate_island_losses(run));
     if has_dense_snapshots(run) {
         (losses.iter_mut()).for_each(|loss| loss.add_measured_power(run));
     }
@@ -188,6 +189,29 @@ pub(super) fn list_losses(run: &Run) -> Vec<Loss> {
     }
     losses.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
     losses
+}
+
+/// An island balances at zero net power, so it lacks the flows of those of its sites that are killed or paused. They have no
+/// share of the command.
+fn iterate_island_losses<'a>(run: &'a Run) -> impl Iterator<Item = Loss> + 'a {
+    let faults = run.traces.faults.iter();
+    let stops = faults.filter(|fault| fault.action.is_kill() || fault.action == FaultAction::Pause);
+    stops.filter_map(|fault| {
+        let time_s = fault.time_s;
+        let indexes = (fault.nodes.iter()).filter_map(|id| run.scenario.find_site_index(*id));
+        // The start of an outage within its deadline is a loss of the same sites already.
+        let site_indexes = Vec::from_iter(indexes.filter(|index| {
+            (run.topology.outages[*index].iter()).any(|outage| {
+                outage.start + compute_deadline_s(run, outage.start) <= time_s
+                    && time_s < outage.end
+            })
+        }));
+        let period = time_s..time_s + compute_deadline_s(run, time_s);
+        (!site_indexes.is_empty()).then(|| Loss {
+            capacity_share: 0.0,
+            ..Loss::new(run, site_indexes, &[time_s], vec![period])
+        })
+    })
 }
 
 /// Whether `fault` makes working links lossier than mobile ones.

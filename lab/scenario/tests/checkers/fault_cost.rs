@@ -330,3 +330,16 @@ fn thinned_battery_rows_give_no_pass_for_a_loss() {
         assert_verdict(&report, "lost_share", expected);
     }
 }
+
+#[test]
+fn crash_within_an_island_costs_only_the_flow_of_its_sites() {
+    let faults = [
+        build_fault(FaultAction::Partition, 0..6, 5.0, 100.0),
+        build_loss(FaultAction::Kill, 100.0),
+    ];
+    let fleet = build_equal_fleet(CONSTANT, &faults);
+    for (survivors_kw, expected) in [(700.0, &[][..]), (680.0, &["lost_share"])] {
+        let phases = [(16.0..22.5, 300.0, 700.0), (22.5..23.0, 0.0, survivors_kw)];
+        assert_broken_rules(&fleet, &phases, expected);
+    }
+}
