@@ -25,6 +25,8 @@ pub struct LeaseOrigin {
     pub result_id: EpochId,
     pub initiator: NodeId,
     pub membership_digest: i32,
+    /// The start of the result's epoch, or the lease's announcement if the node has not joined that epoch.
+    pub summed_at: Instant,
 }
 
 /// What rounds need to know about a lease, whether or not it counts this node.
@@ -155,8 +157,8 @@ impl Command {
         powers
     }
 
-    /// Returns what the site goes on delivering under `lease`, which omits it.
-    fn find_own_hold(&self, lease: &Lease) -> Option<OwnHold> {
+    /// Returns what the site goes on delivering under `lease`, which omits it. The others count on its share at `summed_at`.
+    fn find_own_hold(&self, lease: &Lease, summed_at: Instant) -> Option<OwnHold> {
         let previous = self.schedule.get_newest_lease(lease.announced_at)?;
         if !previous.offer.is_counted() {
             return previous.own_hold;
@@ -167,9 +169,7 @@ impl Command {
             return None;
         }
         let hold = lease.holds[0];
-        let power = self
-            .schedule
-            .compute_continuous_power(lease.announced_at, hold.command);
+        let power = self.schedule.compute_share(summed_at, hold.command);
         Some(OwnHold { power, hold })
     }
 
@@ -227,7 +227,7 @@ impl Command {
             return false;
         }
         if report.is_none() {
-            lease.own_hold = self.find_own_hold(&lease);
+            lease.own_hold = self.find_own_hold(&lease, origin.summed_at);
         }
         // A gateway's schedule stands for the sites'. A regular lease continues theirs, also if the gateway has missed it.
         let has_missed_predecessor = self.controller.is_none()

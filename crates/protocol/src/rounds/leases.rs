@@ -70,6 +70,8 @@ impl Rounds {
                 result_id,
                 initiator: statement.initiator,
                 membership_digest: announced.result.membership_digest,
+                summed_at: (self.epochs.find_mut(result_id))
+                    .map_or(announced_at, |epoch| epoch.started_at),
             },
             result: announced.result,
             lease: Lease {

@@ -9,7 +9,10 @@ use crate::wire::frame::{EpochFrame, Frame};
 use crate::wire::lanes::{EPOCH_LANE_COUNT, EpochSum, Layout, MAX_LANE_COUNT};
 use crate::wire::lease::*;
 use crate::{StatedTime, UtcOffset};
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Lease, LeaseTiming, Offer, Topic};
+use nexbridge_dispatch::{
+    FleetTotals, KNOT_COUNT, LANE_COUNT, LaneUnit, Lease, LeaseTiming, Offer, SITE_COUNT_LANE,
+    Topic,
+};
 use nexbridge_push_sum::gather::{GatherMessage, LinkSets, LinkState, Role};
 use nexbridge_types::*;
 use rand::SeedableRng;
@@ -408,11 +411,52 @@ fn restarted_gateway_adds_the_whole_command_under_its_first_regular_lease() {
         },
         initiator: GATEWAY,
         membership_digest: 0,
+        summed_at: now,
     };
     let mut command = Command::new(None);
     command.handle_lease(now, origin, lease, None);
     let powers = command.compute_missing_powers(now + PERIOD, [COMMAND; 2], None, true);
     assert_eq!(powers, [COMMAND; 2]);
+}
+
+/// A site that withdraws during a ramp follows it until a lease omits the site, but the hold is summed before that.
+#[test]
+fn omitted_site_holds_the_share_that_the_total_has_lacked() {
+    let start = Instant(100_000_000);
+    let timing = LeaseTiming::new(PERIOD, Duration::from_millis(400));
+    let mut totals = FleetTotals {
+        lanes: [0; LANE_COUNT],
+        unit: LaneUnit { exponent: 0 },
+        topic: Topic::NONE,
+    };
+    totals.lanes[0] = -5_000_000;
+    totals.lanes[KNOT_COUNT - 1] = 5_000_000;
+    let mut offer = Offer::EMPTY;
+    offer.lanes[..KNOT_COUNT].fill(1_000_000);
+    offer.lanes[SITE_COUNT_LANE] = 1;
+    let summed_at = start + PERIOD / 2;
+    let origin = LeaseOrigin {
+        result_id: EpochId {
+            rank: Rank::new(GATEWAY, 7),
+            sequence: 1,
+        },
+        initiator: GATEWAY,
+        membership_digest: 0,
+        summed_at,
+    };
+    let mut command = Site::start().command;
+    let counted = Lease::new(start, timing, totals, offer);
+    command.handle_lease(start, origin, counted, Some(Default::default()));
+    let [term, _] = command.compute_missing_powers(summed_at, [Power::ZERO; 2], None, false);
+    assert_eq!(term, Power(-250_000));
+    let now = start + PERIOD * 2;
+    command.handle_lease(
+        now,
+        origin,
+        Lease::new(now, timing, totals, Offer::EMPTY),
+        None,
+    );
+    assert_eq!(command.list_held_powers(now)[0], -term);
 }
 
 #[test]
