@@ -81,12 +81,13 @@ pub(super) fn check_balance(run: &Run, figures: &mut Figures) -> Vec<Rule> {
             .filter(|chunk| chunk.len() > 1)
         {
             // An island does not balance in a fleet with zones. Nor does it under a cap, whose end it may have missed.
-            let has_had_limit = run.envelopes.is_some()
-                || (run.traces.limits.first()).is_some_and(|row| row.time_s <= snapshots[0].time_s);
+            let must_balance = |group: &Group| {
+                group.holds_command
+                    || run.envelopes.is_none()
+                        && !run.may_island_hold_cap(&group.site_indexes, snapshots[0].time_s)
+            };
             let sites = run.list_limited_sites(snapshots[0].time_s);
-            for group in list_groups(run, &sites, &period[0])
-                .filter(|group| group.holds_command || !has_had_limit)
-            {
+            for group in list_groups(run, &sites, &period[0]).filter(must_balance) {
                 group.check_period(snapshots, &mut rules);
             }
         }
@@ -296,8 +297,9 @@ impl Group<'_> {
         let reference_time_s = find_time(CentralDispatcher::new(self.list_levels(&snapshots[0])));
         let mut deadline_s = self.compute_deadline_s(reference_time_s);
         let mut offset_reference_time_s = None;
+        let is_cap_scarce = cap_w.is_some_and(|cap_w| cap_w < self.compute_max_circulating_w());
         // A cap or an envelope makes power scarce, as a large command does.
-        if (cap_w.is_some()
+        if (is_cap_scarce
             || self.sites != self.run.effective_sites
             || self.has_large_command(start_s, (start_s + deadline_s).min(self.run.duration_s)))
             && let Some(dispatcher) = self.build_offset_dispatcher(&snapshots[0])
@@ -348,6 +350,13 @@ impl Group<'_> {
             return deadline_s;
         }
         deadline_s + FIELD_INVERTER_DELAY_S
+    }
+
+    /// Returns the most that the sites can move into each other: either direction can have at most half of the ratings.
+    fn compute_max_circulating_w(&self) -> f64 {
+        let ratings_w = (self.site_indexes.iter())
+            .map(|index| self.sites[*index].nameplate.get_rating().0 as f64);
+        ratings_w.sum::<f64>() / 2.0
     }
 
     fn has_large_command(&self, start_s: f64, end_s: f64) -> bool {

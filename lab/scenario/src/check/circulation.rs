@@ -5,13 +5,15 @@
 
 use super::run::slice_by_time;
 use super::{DISPATCH_DEADLINE_S, Figures, Rule, Run};
-use crate::{FaultAction, Inverter, Scenario};
+use crate::{FaultAction, Inverter, LimitRow, Scenario};
 use std::ops::Range;
 
 /// A cap binds this soon in a fleet with ideal inverters and reference links that has no fault.
 const CALM_DEADLINE_S: f64 = 3.0;
 /// Otherwise it binds, at the sites that know of any cap, once a gateway majority has lasted this long.
 const DEADLINE_S: f64 = 25.0;
+/// A lower cap cuts no flow while less than this share of it circulates.
+const KEPT_CAP_SHARE: f64 = 0.5;
 /// A site has stored a cap once it has been connected for this long.
 const INFORMED_TIME_S: f64 = DISPATCH_DEADLINE_S;
 /// A setpoint has reached every connected site after this time, this many round trips and this many bursts of loss.
@@ -120,17 +122,61 @@ impl Run<'_> {
         Some(given.last()?.circulating?.0 as f64)
     }
 
-    /// Whether the sites may be cutting their flows for a lower cap, which comes before the command.
-    pub(super) fn is_cap_falling(&self, time_s: f64) -> bool {
-        let start_s = (time_s - DISPATCH_DEADLINE_S).max(f64::MIN_POSITIVE);
-        let rows = slice_by_time(&self.traces.limits, start_s, time_s, |row| row.time_s);
-        rows.iter().any(|row| {
-            let previous_w = self
-                .get_cap_w(row.time_s.next_down())
+    /// Whether `row` cuts a power that circulates. A first cap pauses all balancing, so it cuts any.
+    fn cuts_flows(&self, row: &LimitRow) -> bool {
+        let Some(cap_w) = row
+            .circulating
+            .map(|cap| cap.0 as f64)
+            .filter(|_| row.time_s > 0.0)
+        else {
+            return false;
+        };
+        let previous_w = self.get_cap_w(row.time_s.next_down());
+        let kept_w = previous_w.map_or(0.0, |_| cap_w * KEPT_CAP_SHARE);
+        let mut snapshots = (self.get_snapshots(
+            row.time_s - DISPATCH_DEADLINE_S,
+            row.time_s + CALM_DEADLINE_S,
+        ))
+        .iter();
+        previous_w.is_none_or(|previous_w| cap_w < previous_w)
+            && snapshots.any(|snapshot| snapshot.compute_circulating_w() / 2.0 > kept_w)
+    }
+
+    /// Returns the periods in which the sites cut their flows for a lower cap, which comes before the command.
+    pub(super) fn list_cap_reductions(&self) -> Vec<Range<f64>> {
+        let rows = self.traces.limits.iter().filter(|row| self.cuts_flows(row));
+        let periods = rows.map(|row| {
+            let deadline_s = self
+                .find_limit_deadline_s(row.time_s)
                 .unwrap_or(f64::INFINITY);
-            row.circulating
-                .is_some_and(|cap| (cap.0 as f64) < previous_w)
-        })
+            row.time_s..deadline_s.min(row.time_s + DISPATCH_DEADLINE_S)
+        });
+        periods.collect()
+    }
+
+    /// Whether the island of `site_indexes` may hold a cap at `time_s`, because one has applied since any of its sites
+    /// was last connected, or before a rollback of a disk.
+    pub(super) fn may_island_hold_cap(&self, site_indexes: &[usize], time_s: f64) -> bool {
+        let mut since_s = time_s;
+        for outages in site_indexes
+            .iter()
+            .map(|index| &self.topology.outages[*index])
+        {
+            for outage in outages.iter().rev().filter(|outage| outage.start <= time_s) {
+                if since_s < outage.end + INFORMED_TIME_S {
+                    since_s = since_s.min(outage.start);
+                }
+            }
+        }
+        let has_rollback = (self.traces.faults.iter())
+            .any(|fault| fault.action == FaultAction::Rollback && fault.time_s <= time_s);
+        let since_s = if has_rollback {
+            0.0
+        } else {
+            since_s - INFORMED_TIME_S
+        };
+        let rows = slice_by_time(&self.traces.limits, since_s, time_s, |row| row.time_s);
+        self.get_cap_w(since_s).is_some() || rows.iter().any(|row| row.circulating.is_some())
     }
 
     /// Returns when a limit that is given at `start_s` must bind, whatever the status says.

@@ -38,6 +38,7 @@ pub(super) fn check_fault_cost(run: &Run, deviations: &[Deviation]) -> [Rule; 4]
     let slow_periods = list_slow_link_periods(run);
     let mut later_losses = losses.iter().peekable();
     let mut current_losses = Vec::new();
+    let cap_reductions = run.list_cap_reductions();
     for sample in deviations.iter().filter(|sample| !sample.is_settling()) {
         let time_s = sample.time_s;
         while let Some(loss) = later_losses.next_if(|loss| loss.start_s <= time_s) {
@@ -45,7 +46,7 @@ pub(super) fn check_fault_cost(run: &Run, deviations: &[Deviation]) -> [Rule; 4]
         }
         current_losses.retain(|loss| time_s < loss.get_end_s());
         if run.find_lie_deadline_s(time_s).is_some()
-            || run.is_cap_falling(time_s)
+            || cap_reductions.iter().any(|period| period.contains(&time_s))
             || slow_periods.iter().any(|period| period.contains(&time_s))
         {
             continue;

@@ -44,10 +44,11 @@ pub(super) fn check_swings(run: &Run) -> Rule {
         .map(|change| change.time_s + compute_deadline_s(run, change.time_s))
         .collect();
     let swing_deadline_s = compute_swing_deadline_s(run.scenario);
+    let cap_reductions = run.list_cap_reductions();
     for sample in run.power {
         let (time_s, power_w) = (sample.time_s, sample.total_power_w);
         if run.has_fault_event(time_s - swing_deadline_s, time_s)
-            || run.is_cap_falling(time_s)
+            || cap_reductions.iter().any(|period| period.contains(&time_s))
             || run.find_lie_deadline_s(time_s).is_some()
             || !run.is_degraded && has_other_transient(run, time_s)
         {

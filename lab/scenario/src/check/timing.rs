@@ -72,8 +72,12 @@ pub(super) fn find_excursions(run: &Run, tolerance: &Tolerance) -> Vec<Excursion
     let change_times = run.changes.iter().map(|change| change.time_s);
     let mut cause_times: Vec<_> = change_times
         .chain(run.fault_times.iter().copied())
-        .chain(run.traces.limits.iter().map(|row| row.time_s))
-        .chain(run.traces.zone_limits.iter().map(|row| row.time_s))
+        .chain(
+            run.list_cap_reductions()
+                .into_iter()
+                .map(|period| period.start),
+        )
+        .chain((run.traces.zone_limits.iter()).filter_map(|row| row.power.map(|_| row.time_s)))
         .chain(
             find_derate_onsets(run)
                 .into_iter()

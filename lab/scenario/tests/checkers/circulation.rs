@@ -70,3 +70,53 @@ fn only_a_reversal_of_the_command_suspends_the_cap_and_a_fault_does_not() {
         assert_eq!(verdict, expected, "at {time_s} s");
     }
 }
+
+fn set_caps(traces: &mut Traces, caps_w: [(f64, Option<i64>); 2]) {
+    let rows = caps_w.map(|(time_s, cap_w)| LimitRow {
+        time_s,
+        circulating: cap_w.map(Power),
+    });
+    traces.limits = rows.into();
+}
+
+#[test]
+fn only_a_cap_that_cuts_flows_excuses_a_swing_and_only_until_it_must_bind() {
+    let mut fleet = IdealFleet::new();
+    fleet.set_commands(&[(0.0, 500)]);
+    for (cap_w, time_s, expected) in [
+        (0, 17.0, Verdict::Pass),
+        (0, 19.0, Verdict::Fail),
+        (1_000_000_000, 17.0, Verdict::Fail),
+        (3_000_000_000, 17.0, Verdict::Fail),
+    ] {
+        let mut traces = fleet.simulate();
+        set_caps(
+            &mut traces,
+            [(0.0, Some(2_000_000_000)), (15.0, Some(cap_w))],
+        );
+        traces.power[(time_s * 100.0) as usize].total_power_w = 2e6;
+        assert_verdict(
+            &check_promises(&fleet.scenario, &traces),
+            "no_swing",
+            expected,
+        );
+    }
+}
+
+#[test]
+fn island_must_balance_once_it_has_heard_the_end_of_a_cap() {
+    let mut fleet = IdealFleet::with_fault(build_fault(FaultAction::Partition, 0..5, 25.0, 100.0));
+    fleet.scenario.settings.duration_s = 120.0;
+    for (cleared_s, expected) in [(5.0, Verdict::Fail), (20.0, Verdict::Pass)] {
+        let mut traces = fleet.simulate();
+        set_caps(&mut traces, [(0.0, Some(2_000_000_000)), (cleared_s, None)]);
+        for row in (traces.batteries.iter_mut()).filter(|row| row.time_s >= 25.0) {
+            row.soc_percent = if row.site_id.0 == 0 { 52.8 } else { 50.0 };
+        }
+        assert_verdict(
+            &check_promises(&fleet.scenario, &traces),
+            "balance_time",
+            expected,
+        );
+    }
+}
