@@ -212,8 +212,12 @@ fn known_issue_cap_slows_a_step_toward_zero() {
 
 /// The capacities are those of 100,000 sites, whose lanes count in units of 256 W.
 #[test]
-fn cap_holds_in_the_largest_lane_unit_and_moves_nothing_below_a_unit_per_site() {
-    for (cap_w, expected_w) in [(2_000.0, 0.0..50.0), (100_000.0, 95_000.0..100_000.0)] {
+fn cap_holds_in_the_largest_lane_unit_and_is_used_less_near_a_unit_per_site() {
+    for (cap_w, expected_w) in [
+        (200.0, 0.0..50.0),
+        (2_000.0, 1_000.0..2_000.0),
+        (100_000.0, 95_000.0..100_000.0),
+    ] {
         let mut scenario = build_scenario(40.0, &[(0.0, Some(cap_w))]);
         for site in &mut scenario.sites {
             site.nameplate.capacity = nexbridge_types::Energy(10_000_000_000);
