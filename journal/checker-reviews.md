@@ -398,6 +398,9 @@ matched to their successors by name, and only the clock's and the submission's s
 | Under a cap, the ramp time assumes that no inverter opposes the command | Accepted | It is wider than needed for a generous cap |
 | `circulation_cap` exempts reversals | Accepted: a new rule, with a documented limit | Near a fault the exemption lasts over 10 s, so reversals every 10 s or less with frequent faults are hardly judged. The report gives the excess in Wh |
 | `exact_sum` allows a ratio's knots a tenth of the tolerance | Accepted | The gathered total of the same epoch and all other lanes stay exact |
+
+The four wider allowances have since been narrowed, without a review. Offset levels need a cap below half of the ratings. An island is exempt only while it may hold a cap. Only
+a cap that cuts flows excuses a swing, until it must bind, or starts a deadline. Any cap still adds 20 s to P2's deadline, and each change restarts it.
 | `setpoint_order` compares ranks, and `setpoint_expiry` the true submission time | Accepted | The expiry is skipped for setpoints that the scenario's operator did not sign. The command campaign has its own rule for those |
 | `setpoint_followed` excuses a station under manual control | Accepted | `manual_control` judges that time. The quick seeds lost their exemption for wrong clocks, which is stricter |
 | Scenarios have a grid meter by default, and the takeover now uses it | **Easier than the reference conditions** | The workloads, `takeover_excess.rs` and half of the random fleets have none. Other tests of a takeover now run with it |

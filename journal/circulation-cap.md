@@ -68,9 +68,8 @@ Of 1,000 fresh runs of `--random-faults 92000000-92000999 --limits`, half with f
 ## Open
 
 - No command is timed at more than [50 sites](mesh-time-review.md#the-cap), and no large capped fleet is simulated. Among 20 simulated sites, a cap is `delivered` after 5 to 6 s.
-  A share of a small cap among 100,000 sites may round to zero lane units.
+  Shares round down to lane units, which are 256 W at 100,000 sites. With that unit and 20 sites, 100 W per site are used to 64%, and 10 W not at all.
 - `privacy audit --observer member --cap` has no result yet. A run with 75 sites needs over 20 CPU-minutes.
 - The random faults have no timed limits.
 - One absent site keeps a first cap `partial`, because gateways count the informed sites and do not list them. They forget the count when they restart.
 - Releases are never deleted, at about 500 bytes each.
-- A zone's limit is a new `LimitKind` in the same register. Its demands need a topic.

@@ -33,7 +33,7 @@ The set of excluded sites changes only between two transitions. Otherwise one re
 
 A gateway that has missed rounds may hold an old plan, while sites that it cannot reach use raised envelopes. Waiting out their stop time after every such
 gap would miss P1's deadline, and storing the plan fails with the disk. So envelopes exceed the floor only under a round with most sites, and a gateway with most sites
-therefore hears of it. One with fewer waits. That is the one case in which zones idle a fleet that holds the command.
+therefore hears of it. One with fewer waits. So does one that finds no plan after a restart of all nodes. Only then do zones idle a fleet that holds the command.
 
 ## Islands
 
@@ -55,3 +55,30 @@ With one rule for all sites, a lease without the majority is zero everywhere, an
 | Limits of 0 W were exceeded by 3 to 3,700 W in 11 of 100 seeds | A field inverter's offset is known only to about 0.05% of its rating | Sites reserve half of a reading's noise, so that small limits hold. The rule accepts 0.1% of the ratings for a lower one |
 | A limit stayed `partial` on a fleet that had just been given zones | The census had listed the sites before the revision could have reached them, and nothing caused another | A later round that counts as many sites confirms the list |
 | A restarted gateway with a quarter of the sites idled them for 50 s | It assumed the longest stop time for the sites that it had never listed | It uses the timeouts that it has stored |
+| Limits of 0 W were exceeded by 2 to 13 kW in 4 of 1,300 seeds from 45001000 | A full, empty or one-directional battery cannot cancel its inverter's offset | None is possible. The rule allows that offset |
+| After a blackout, a site that had been cut off flooded its old plan, and its zone delivered 1.9 MW under a limit of 1 MW | A restarted gateway required no version until a plan had spread | Its announcements permit no envelope until it has issued a plan, which they require at once, or has heard another gateway's requirement |
+| After a restart of all nodes, 3.6 MW flowed in a zone of 3 MW for 17 s | No node stores a plan. Inverters of sites that stayed down held raised envelopes, and the absent sites got theirs back | A gateway that has run before and finds no plan waits out the stop times, unless every site is present |
+| The same after `fleet retire --force` | The site's stop time was dropped with its claim | Growth and delivery wait for it |
+| A cut-off gateway called a new limit `delivered` | It judged by the envelopes from before its gap | Only a limit that a round with the majority has applied can be delivered, and a gap resets the bounds |
+| A reported zone's power was that of one site | The other sites had envelopes of 0 W, or had failed during the epoch | The selection counts envelopes instead of ratings, and a gateway discards a sum whose round lacks sites |
+
+## Results
+
+| Measurement | Result |
+|---|---|
+| `--random-faults 45003000-45004999 --zones` | CAMPAIGN |
+| Power with a fifth of the sites out for a minute, as a share of a linear program's optimum (`lab/simulator/tests/zones.rs`, three seeds) | 0.9998 with ideal inverters; 0.94, 0.97 and 0.95 with field inverters |
+| Response of 4,000 simulated sites to seven setpoints, without zones and in 200 | Median 0.15 s in both; slowest 0.15 s and 0.18 s. Traffic per site rises by 2% |
+| A lowered limit binds at 40 real sites with ideal inverters, five times | 1.4 to 1.8 s |
+| 100,000 sites in 5,000 zones, CPU time | `fleet init` 27 s, `fleet zone set` 1.2 s, `fleet zone export` 0.4 s |
+
+## Open
+
+- No fleet of over 4,000 sites has run with zones. A unit test plans 100,000 sites in 10,000 zones.
+- The random faults have no timed limits, and no revisions of the zones.
+- The lanes do not count a zone's sites, so sites cannot refuse a sum that covers too few.
+- `survivors_follow` demands the capacity share even of survivors whose envelopes are smaller.
+- A gateway that has never heard of one site blocks all growth for 40 s after a change of the initiator. The checker does not excuse that.
+- `limit ZONE --clear` accepts an unknown zone, and `limit ZONE` does not say when the manifest's limit is lower.
+- `site status` shows neither the zone nor the envelope. Status blames the zones for a shortfall also when a limited zone's sites are merely out of service.
+- The checker does not excuse the wait after a restart of all nodes.

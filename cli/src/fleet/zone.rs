@@ -204,7 +204,17 @@ fn commit_zone_change(
 ) -> Result<()> {
     let authority = Authority::open(&FleetDirectory::new(&options.connection.fleet))?;
     let manifest = authority.get_manifest();
-    let steps = build_change(manifest)?.split_into_revisions(manifest)?;
+    let change = build_change(manifest)?;
+    let kept_ids = change.zones.build_name_index();
+    for zone in
+        (manifest.zones.values()).filter(|zone| !kept_ids.contains_key(&zone.name.fold_case()))
+    {
+        eprintln!(
+            "warning: the change removes the zone `{0}`, so no limit from `limit {0}` binds any more",
+            zone.name
+        );
+    }
+    let steps = change.split_into_revisions(manifest)?;
     let mut changes = steps.into_iter().map(Change::SetZones);
     let Some(first) = changes.next() else {
         println!("Nothing was signed: the manifest already has these zones.");

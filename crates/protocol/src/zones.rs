@@ -3,7 +3,7 @@
 use crate::command::Command;
 use nexbridge_dispatch::{Controller, Topic, ZoneLimiter};
 use nexbridge_types::zone::{ZoneGrant, ZoneQuery, ZoneSchedule};
-use nexbridge_types::{FleetParameters, Instant, NodeManifest};
+use nexbridge_types::{Instant, NodeManifest};
 
 /// What a gateway states about the zones in its announcements.
 #[derive(Default)]
@@ -14,19 +14,10 @@ pub struct ZoneAnnouncer {
 }
 
 impl ZoneAnnouncer {
-    /// `site_count` is that of the announced lease.
-    pub fn build_query(
-        &mut self,
-        now: Instant,
-        topic: Topic,
-        site_count: u32,
-        parameters: &FleetParameters,
-    ) -> ZoneQuery {
+    pub fn build_query(&mut self, now: Instant, topic: Topic) -> ZoneQuery {
         let mut query = ZoneQuery {
             required_version: self.schedule.required_version,
-            // Most sites know of any plan that this gateway has missed.
-            is_suspended: now >= self.schedule.valid_until
-                && site_count <= parameters.site_count / 2,
+            is_suspended: now >= self.schedule.valid_until,
             zone_ids: Default::default(),
         };
         let ids = &self.schedule.reported_ids;

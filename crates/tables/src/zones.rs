@@ -18,8 +18,11 @@ pub fn parse_zone_name(row: &Row, column: &str) -> Result<Option<ZoneName>, File
         .map_err(|error| row.reject_value(column, format!("is invalid: {error}")))
 }
 
-/// Reads a magnitude in kW. Returns `None` for an empty cell.
+/// Reads a magnitude in kW. Returns `None` for an empty cell and for `none`.
 pub fn parse_limit(row: &Row, column: &str) -> Result<Option<Power>, FileError> {
+    if row.get_text(column).eq_ignore_ascii_case("none") {
+        return Ok(None);
+    }
     let power_kw = row.get_optional_number(column, 0.0..=MAX_SETPOINT_POWER.0 as f64 / 1e3)?;
     Ok(power_kw.map(|power_kw| Power((power_kw * 1e3).round() as i64)))
 }
@@ -41,6 +44,9 @@ pub fn read_zones(path: &Path) -> Result<ZoneTree, FileError> {
             parent: None,
             limits: [parse_limit(row, COLUMNS[2])?, parse_limit(row, COLUMNS[3])?],
         };
+        if row.get_text("parent").eq_ignore_ascii_case("fleet") {
+            return Ok((zone, None, row.line));
+        }
         Ok((zone, parse_zone_name(row, "parent")?, row.line))
     })?;
     let mut zones = ZoneTree(
@@ -133,7 +139,7 @@ mod tests {
         assert_eq!(leaf.limits, [Some(Power(1_500_000)), None]);
         assert_eq!(leaf.parent, Some(expected.site_zones[&NodeId(2)]));
         let zones = "\u{feff}Feeders\r\nZone;Parent;Max export (kW);Max import (kW)\r\n\
-                     leaf ; TOP;1500,0;\r\n;;;\r\ntop;;3000;2000 kW\r\n";
+                     leaf ; TOP;1500,0;None\r\n;;;\r\ntop;Fleet;3000;2000 kW\r\n";
         let sites = "Site ID\tOwner\tZone\n0\ta\tLeaf\n1\tb\t\n2\tc\tTop\n";
         assert_eq!(parse_zoning(zones, sites).unwrap(), expected);
     }

@@ -32,7 +32,7 @@ pub enum ZoneNameError {
     #[error("a zone's name has at most {MAX_NAME_LENGTH} bytes")]
     TooLong,
     #[error(
-        "a zone's name starts with a letter or a digit, and has only those, spaces and the characters . _ - /"
+        "a zone's name starts with a letter or a digit, and has only those, spaces and the characters . _ - /; an accent must be composed with its letter (Unicode NFC)"
     )]
     InvalidCharacter,
     #[error("the name `fleet` stands for the whole fleet, so no zone can have it")]

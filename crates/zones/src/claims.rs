@@ -49,6 +49,11 @@ impl Claim {
         }
     }
 
+    /// Allows for any envelope of a plan that the gateway has missed.
+    pub fn reset_bound(&mut self, now: Instant, site: &LayoutSite) {
+        (self.bound, self.lowered_at) = (scale_ratings(site.ratings, [Factor::MAX_VALUE; 2]), now);
+    }
+
     pub fn handle_report(&mut self, now: Instant, report: Option<&SiteReport>) {
         let state = report.map_or(SiteState::Offline, |report| report.state);
         if let Some(details) = report.and_then(|report| report.details)

@@ -10,7 +10,7 @@ use nexbridge_types::limit::{Limit, TermTracker};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::zone::{Zone, ZoneId, ZoneSchedule};
 use nexbridge_types::{Instant, Manifest, MeshTime, NodeId, Power, RoundReport};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -62,14 +62,22 @@ pub(crate) struct Planner {
     /// The arrival of each plan that no announcement requires yet.
     arrivals: VecDeque<(Instant, u64)>,
     operator_limits: Vec<Limit>,
+    /// Those of `operator_limits` that a round with the gateway majority has applied since the last gap.
+    reviewed_limits: Vec<Limit>,
     term: TermTracker,
     /// The newest round with a gateway majority, and its arrival.
     round: Option<(RoundReport, Instant)>,
     /// Whether the rounds have had a gap since the sites' plans were last known to be the only ones in use.
     has_gap: bool,
+    /// Whether a site may hold a plan that was voided during a gap, and that `schedule` does not void.
+    may_permit_void_plan: bool,
     /// Until this and the sites' stop times have passed, a site may use an envelope that `claims` lack.
     unknown_lease_end: Instant,
-    /// Whether that time has passed since the last gap.
+    /// Until then a site that has left its zone, or the fleet, may still deliver its envelope there.
+    departures_end_at: Instant,
+    /// Whether the gateway has listed the sites in an earlier run.
+    has_run_before: bool,
+    /// Whether both times have passed since the last gap.
     may_redistribute: bool,
     is_settled: bool,
     is_new_term: bool,
@@ -77,6 +85,8 @@ pub(crate) struct Planner {
     has_new_round: bool,
     schedule: ZoneSchedule,
     reported_ids: Arc<[ZoneId]>,
+    /// Of the sites in service without a zone. `None` until a census follows the newest manifest.
+    unzoned_ratings: Option<Vec<[Power; 2]>>,
     /// That of the newest list.
     listed_site_count: u32,
     states: Arc<[ZoneState]>,
@@ -100,7 +110,8 @@ impl PlannerHandle {
 
     /// Takes the seconds without writes after which each site's battery idled in the gateway's previous run.
     pub fn restore_timeouts(&self, timeouts_s: BTreeMap<u32, Option<u16>>) {
-        self.lock_planner().stored_timeouts_s = timeouts_s;
+        let mut planner = self.lock_planner();
+        (planner.has_run_before, planner.stored_timeouts_s) = (!timeouts_s.is_empty(), timeouts_s);
     }
 
     /// Takes each list of a census.
@@ -118,6 +129,12 @@ impl PlannerHandle {
         self.lock_planner().is_restricted
     }
 
+    /// Whether the power of the zone `id` that `report` has summed covers enough sites to be published.
+    pub fn may_publish_power(&self, id: ZoneId, report: &RoundReport) -> bool {
+        let planner = self.lock_planner();
+        planner.is_list_current(report) && planner.reported_ids.binary_search(&id).is_ok()
+    }
+
     pub fn has_zone(&self, limit: &Limit) -> bool {
         self.lock_planner()
             .layout
@@ -131,8 +148,8 @@ impl PlannerHandle {
         let planner = self.lock_planner();
         let (index, direction) = planner.layout.find_limited_zone(limit)?;
         let state = planner.states.get(index)?;
-        // Until the planner has the limit, it may still raise an envelope.
-        let is_kept = state.limits[direction].is_some_and(|lowest| lowest <= limit.power);
+        // Until the majority has the limit, it may still raise an envelope.
+        let is_kept = planner.reviewed_limits.contains(limit);
         (is_kept && state.bounds[direction] <= limit.power).then_some(state.is_informed)
     }
 }
@@ -140,8 +157,10 @@ impl PlannerHandle {
 impl Planner {
     fn handle_round(&mut self, now: Instant, report: &RoundReport, limits: Vec<Limit>) {
         if limits != self.operator_limits {
+            self.reviewed_limits.retain(|limit| limits.contains(limit));
             (self.operator_limits, self.review_at) = (limits, now);
             self.is_settled = false;
+            self.update_states();
         }
         if !report.holds_command {
             return;
@@ -152,7 +171,15 @@ impl Planner {
             (self.is_new_term, self.is_settled, self.review_at) = (true, false, now);
         }
         if !is_continuous {
-            (self.has_gap, self.may_redistribute) = (true, false);
+            (
+                self.has_gap,
+                self.may_permit_void_plan,
+                self.may_redistribute,
+            ) = (true, true, false);
+            self.reviewed_limits.clear();
+            for (site, claim) in self.layout.sites.iter().zip(&mut self.claims) {
+                claim.reset_bound(now, site);
+            }
         }
         (self.round, self.has_new_round) = (Some((*report, now)), true);
     }
@@ -171,27 +198,42 @@ impl Planner {
                 && (reports.get(&member.id))
                     .is_some_and(|report| report.state == SiteState::InService)
         });
-        let zoned =
-            (self.layout.sites.iter().zip(&self.claims)).filter(|(_, claim)| claim.is_in_service);
-        let ratings_w = zoned
-            .map(|(site, _)| {
-                (
-                    Some(site.zone_index),
-                    site.ratings[0].max(site.ratings[1]).0,
-                )
-            })
-            .chain(unzoned.map(|member| (None, member.nameplate.get_rating().0)));
-        let is_reported = select_reported_zones(&self.layout, ratings_w);
-        let zones = self.layout.zones.iter().zip(is_reported);
-        let mut ids =
-            Vec::from_iter(zones.filter_map(|(zone, is_reported)| is_reported.then_some(zone.id)));
-        ids.sort_unstable();
-        self.reported_ids = ids.into();
+        let ratings =
+            unzoned.map(|member| [member.nameplate.max_discharge, member.nameplate.max_charge]);
+        self.unzoned_ratings = Some(ratings.collect());
+        self.update_reported_ids();
         let reachable = reports
             .values()
             .filter(|report| report.state.is_reachable());
         self.listed_site_count = reachable.count() as u32;
         self.review_at = now;
+    }
+
+    fn update_reported_ids(&mut self) {
+        let Some(unzoned_ratings) = &self.unzoned_ratings else {
+            self.reported_ids = Arc::default();
+            return;
+        };
+        let zoned =
+            (self.layout.sites.iter().zip(&self.claims)).filter(|(_, claim)| claim.is_in_service);
+        let max_powers = zoned
+            .map(|(site, claim)| {
+                let envelope =
+                    [0, 1].map(|direction| claim.granted[direction].min(site.ratings[direction]));
+                (Some(site.zone_index), envelope)
+            })
+            .chain(unzoned_ratings.iter().map(|ratings| (None, *ratings)));
+        let is_reported = select_reported_zones(&self.layout, max_powers);
+        let zones = self.layout.zones.iter().zip(is_reported);
+        let mut ids =
+            Vec::from_iter(zones.filter_map(|(zone, is_reported)| is_reported.then_some(zone.id)));
+        ids.sort_unstable();
+        self.reported_ids = ids.into();
+    }
+
+    /// Whether `report` counts about as many sites as the list from which the reported zones were selected.
+    fn is_list_current(&self, report: &RoundReport) -> bool {
+        report.site_count + MIN_REPORTED_SITE_COUNT / 3 >= self.listed_site_count
     }
 
     pub fn set_manifest(&mut self, now: Instant, manifest: Arc<Manifest>) {
@@ -206,6 +248,13 @@ impl Planner {
         {
             // A site that has left its zone, or the fleet, keeps its envelope until it hears of that.
             self.unknown_lease_end = self.find_lease_end(now, report);
+            let entries = BTreeSet::from_iter(self.layout.sites.iter().map(get_entry));
+            for (site, claim) in old.sites.iter().zip(&self.claims) {
+                if !entries.contains(&get_entry(site)) && claim.bound != [Power::ZERO; 2] {
+                    let end = self.unknown_lease_end + claim.get_stop_time();
+                    self.departures_end_at = self.departures_end_at.max(end);
+                }
+            }
         }
         let mut old_claims = BTreeMap::from_iter(
             (old.sites.iter().map(|site| site.id))
@@ -228,7 +277,8 @@ impl Planner {
             apply_plan(now, plan, &self.layout, &mut self.claims);
         }
         // The next census decides again.
-        self.reported_ids = Arc::default();
+        self.unzoned_ratings = None;
+        self.update_reported_ids();
         (self.manifest, self.is_settled, self.review_at) = (Some(manifest), false, now);
         self.update_states();
     }
@@ -239,6 +289,7 @@ impl Planner {
         self.arrivals.push_back((now, plan.header.version));
         (self.plan, self.is_settled) = (Some(plan), false);
         self.review_at = self.review_at.min(now + REVIEW_PERIOD);
+        self.update_reported_ids();
         self.update_states();
     }
 
@@ -257,18 +308,26 @@ impl Planner {
         let (report, _) = self.round.filter(|_| has_new_round)?;
         let parameters = &self.manifest.as_ref()?.parameters;
         let has_most_sites = report.site_count > parameters.site_count / 2;
+        let has_all_sites = report.site_count >= parameters.site_count;
         if !parameters.has_zones {
-            self.has_gap = false;
-            return None;
+            (self.has_gap, self.may_permit_void_plan) = (false, false);
+            self.schedule.valid_until = now + MAX_ROUND_GAP;
+            return Some((self.schedule.clone(), None));
+        }
+        if let Some(epoch) = report.zones.filter(|epoch| !epoch.query.is_suspended)
+            && report.initiator != Some(own_id)
+        {
+            self.require_version(epoch.query.required_version);
+            self.may_permit_void_plan = false;
         }
         let spread_time = compute_spread_time(&report);
         while let Some((_, version)) =
             (self.arrivals).pop_front_if(|(time, _)| *time + spread_time <= now)
         {
-            self.schedule.required_version = version;
+            self.require_version(version);
         }
         let mut plan = None;
-        if now >= self.review_at {
+        if now >= self.review_at || self.may_permit_void_plan && has_most_sites {
             plan = self.review_claims(now, &report, has_most_sites);
             let is_idle = self.is_settled && self.may_redistribute;
             self.review_at = now
@@ -279,24 +338,33 @@ impl Planner {
                 };
         }
         // Only with most sites has the gateway certainly heard of the envelopes that were raised during a gap.
-        self.has_gap &= !(has_most_sites || self.may_redistribute);
-        self.schedule.valid_until = if self.has_gap {
-            now
-        } else {
-            now + MAX_ROUND_GAP
-        };
-        let is_list_current =
-            report.site_count + MIN_REPORTED_SITE_COUNT / 3 >= self.listed_site_count;
-        self.schedule.reported_ids = if is_list_current {
-            self.reported_ids.clone()
-        } else {
-            Arc::default()
-        };
+        // No node stores a plan, so after a restart of all nodes an absent site's inverter may hold any envelope.
+        let is_plan_lost = self.plan.is_none() && self.has_run_before && !has_all_sites;
+        self.has_gap &= !(has_most_sites && !is_plan_lost || self.may_redistribute);
         let time = report.zones.map(|zones| zones.time);
         let plan = (plan.zip(time).zip(own_id.get_gateway_index()))
             .filter(|_| report.initiator == Some(own_id) && !self.has_gap)
             .map(|((plan, time), gateway_index)| self.complete_plan(plan, time, gateway_index));
+        if let Some(plan) = &plan
+            && std::mem::take(&mut self.may_permit_void_plan)
+        {
+            self.require_version(plan.header.version);
+        }
+        self.schedule.valid_until = if self.has_gap || self.may_permit_void_plan {
+            now
+        } else {
+            now + MAX_ROUND_GAP
+        };
+        self.schedule.reported_ids = if self.is_list_current(&report) {
+            self.reported_ids.clone()
+        } else {
+            Arc::default()
+        };
         Some((self.schedule.clone(), plan))
+    }
+
+    fn require_version(&mut self, version: u64) {
+        self.schedule.required_version = self.schedule.required_version.max(version);
     }
 
     fn complete_plan(&mut self, mut plan: Plan, time: MeshTime, gateway_index: u8) -> Plan {
@@ -325,7 +393,7 @@ impl Planner {
         }
         self.claims = claims;
         let stop_time = (self.claims.iter().map(Claim::get_stop_time).max()).unwrap_or_default();
-        let may_grow = now >= self.unknown_lease_end + stop_time;
+        let may_grow = now >= (self.unknown_lease_end + stop_time).max(self.departures_end_at);
         self.may_redistribute |= may_grow;
         let limits = self.layout.compute_limits(&self.operator_limits);
         let may_redistribute = self.may_redistribute && has_most_sites;
@@ -347,6 +415,9 @@ impl Planner {
         self.is_settled = is_current
             && is_final
             && (self.claims.iter()).all(|claim| claim.bound == claim.granted);
+        if now >= self.departures_end_at {
+            self.reviewed_limits.clone_from(&self.operator_limits);
+        }
         self.update_states();
         (!is_current || self.is_new_term).then_some(plan)
     }

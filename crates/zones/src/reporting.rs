@@ -1,50 +1,68 @@
 //! Which zones' powers the gateways may ask for.
 
 use crate::layout::Layout;
+use nexbridge_types::Power;
 
 /// No reported power, and no difference of such powers and the fleet's, covers fewer sites in service.
 pub const MIN_REPORTED_SITE_COUNT: u32 = 15;
-/// Nor is the sum of their ratings less than this multiple of the largest.
-const MIN_RATING_MULTIPLE: i64 = 3;
+/// Nor is the sum of their envelopes less than this multiple of the largest.
+const MIN_ENVELOPE_MULTIPLE: i64 = 3;
+
+/// The envelopes above 0 W in one direction.
+#[derive(Clone, Copy, Default)]
+struct EnvelopeSum {
+    count: u32,
+    sum_w: i64,
+    max_w: i64,
+}
 
 /// The sites of a zone that none of its reported descendants has.
 #[derive(Clone, Copy, Default)]
 struct Remainder {
     site_count: u32,
-    rating_w: i64,
-    max_rating_w: i64,
+    envelopes: [EnvelopeSum; 2],
 }
 
 impl Remainder {
     fn add(&mut self, other: Self) {
         self.site_count += other.site_count;
-        self.rating_w += other.rating_w;
-        self.max_rating_w = self.max_rating_w.max(other.max_rating_w);
+        for (own, other) in self.envelopes.iter_mut().zip(other.envelopes) {
+            own.count += other.count;
+            own.sum_w += other.sum_w;
+            own.max_w = own.max_w.max(other.max_w);
+        }
     }
 
     fn hides_sites(self) -> bool {
         self.site_count >= MIN_REPORTED_SITE_COUNT
-            && self.rating_w >= MIN_RATING_MULTIPLE * self.max_rating_w
+            && self.envelopes.iter().all(|sum| {
+                sum.count == 0
+                    || sum.count >= MIN_REPORTED_SITE_COUNT
+                        && sum.sum_w >= MIN_ENVELOPE_MULTIPLE * sum.max_w
+            })
     }
 }
 
-/// Returns whether each zone is reported. `ratings_w` has the innermost zone's index, if any, and the rating of each
-/// site in service.
+/// Returns whether each zone is reported. `max_powers` has the innermost zone's index, if any, and the envelope of each
+/// site in service, up to its ratings.
 ///
 /// Every sum that the figures imply is one of remainders, so each must be empty or hide its sites. If one does not, the
 /// smallest reported zones below it are suppressed too, which adds their remainders to it (complementary suppression).
 pub(crate) fn select_reported_zones(
     layout: &Layout,
-    ratings_w: impl Iterator<Item = (Option<usize>, i64)>,
+    max_powers: impl Iterator<Item = (Option<usize>, [Power; 2])>,
 ) -> Vec<bool> {
     // The fleet is the last zone, and is always reported.
     let fleet_index = layout.zones.len();
     let mut remainders = vec![Remainder::default(); fleet_index + 1];
-    for (zone_index, rating_w) in ratings_w {
+    for (zone_index, powers) in max_powers {
         remainders[zone_index.unwrap_or(fleet_index)].add(Remainder {
             site_count: 1,
-            rating_w,
-            max_rating_w: rating_w,
+            envelopes: powers.map(|power| EnvelopeSum {
+                count: (power.0 > 0).into(),
+                sum_w: power.0,
+                max_w: power.0,
+            }),
         });
     }
     let mut is_reported = vec![false; fleet_index + 1];

@@ -109,10 +109,10 @@ fn no_figure_and_no_difference_of_figures_covers_few_sites() {
             .members
             .iter()
             .filter(|member| !member.id.is_gateway());
-        let ratings_w = sites
+        let envelopes = sites
             .clone()
-            .map(|site| (site.zone.id.and_then(find_index), 1));
-        let is_reported = select_reported_zones(&layout, ratings_w);
+            .map(|site| (site.zone.id.and_then(find_index), [Power(1); 2]));
+        let is_reported = select_reported_zones(&layout, envelopes);
         // The figures cannot tell apart the sites that are in the same reported zones.
         let mut class_sizes = std::collections::BTreeMap::<_, u32>::new();
         for site in sites {
@@ -141,16 +141,21 @@ fn small_zone_suppresses_its_smallest_sibling_and_a_dominant_site_its_zone() {
         zone.parent = (id.0 > 0).then_some(ZoneId(0));
     }
     let layout = Layout::new(&manifest);
-    for (site_counts, first_rating_w, expected) in [
+    for (site_counts, first_export_w, expected) in [
         ([20, 15, 30], 1, [true; 4]),
         ([20, 14, 30], 1, [true, false, false, true]),
         ([20, 15, 30], 10, [true, false, false, true]),
+        ([15, 20, 30], 0, [true, false, false, true]),
     ] {
         let indexes = (1..)
             .zip(site_counts)
             .flat_map(|(index, count)| std::iter::repeat_n(Some(index), count));
-        let ratings_w = indexes.zip([first_rating_w].into_iter().chain(std::iter::repeat(1)));
-        assert_eq!(select_reported_zones(&layout, ratings_w), expected);
+        let exports_w = std::iter::once(first_export_w).chain(std::iter::repeat(1));
+        let envelopes = exports_w.map(|export_w| [Power(export_w), Power(1)]);
+        assert_eq!(
+            select_reported_zones(&layout, indexes.zip(envelopes)),
+            expected
+        );
     }
 }
 
@@ -162,6 +167,7 @@ struct Pair {
     site: ZoneService,
     site_count: u32,
     grants: Vec<ZoneGrant>,
+    schedule: ZoneSchedule,
     message_lengths: Vec<usize>,
 }
 
@@ -180,6 +186,7 @@ impl Pair {
             site: ZoneService::for_site(site_manifest),
             site_count: manifest.parameters.site_count,
             grants: Vec::new(),
+            schedule: ZoneSchedule::default(),
             message_lengths: Vec::new(),
         }
     }
@@ -200,6 +207,7 @@ impl Pair {
                     receiver.handle_event(now, &ServiceEvent::Message { peer, payload });
                 }
                 ServiceOutput::ApplyZoneGrant(grant) => self.grants.push(grant),
+                ServiceOutput::ScheduleZones(schedule) => self.schedule = schedule,
                 _ => {}
             }
         }
@@ -303,6 +311,107 @@ fn site_takes_no_plan_of_another_key_or_of_another_revision_of_its_zone() {
         pair.exchange_messages();
         assert_eq!([first_count, pair.grants.len()], expected_counts);
     }
+}
+
+fn start_pair(manifest: &Manifest) -> Pair {
+    let excerpt = manifest.build_node_manifest(NodeId(0)).unwrap();
+    let mut pair = Pair::new(manifest, &excerpt, &OPERATOR_SECRET);
+    pair.connect();
+    pair.run_round(&[]);
+    pair
+}
+
+#[test]
+fn restarted_gateway_permits_no_plan_that_it_takes_from_a_site() {
+    let manifest = draw_manifest(10, 2, &mut ChaCha8Rng::seed_from_u64(5));
+    let earlier = start_pair(&manifest);
+    let old_version = earlier.grants.last().unwrap().version;
+    let excerpt = manifest.build_node_manifest(NodeId(0)).unwrap();
+    let mut pair = Pair {
+        now: earlier.now + Duration::from_secs(60),
+        site: earlier.site,
+        ..Pair::new(&manifest, &excerpt, &OPERATOR_SECRET)
+    };
+    pair.connect();
+    assert!(pair.schedule.valid_until <= pair.now);
+    pair.run_round(&[]);
+    assert!(pair.schedule.valid_until > pair.now && pair.schedule.required_version > old_version);
+}
+
+#[test]
+fn restart_of_all_nodes_waits_for_the_inverter_of_an_absent_site() {
+    let manifest = draw_manifest(10, 2, &mut ChaCha8Rng::seed_from_u64(5));
+    let excerpt = manifest.build_node_manifest(NodeId(0)).unwrap();
+    for (site_count, expected_s) in [(10, 0.0..1.0), (9, 20.0..35.0)] {
+        let mut pair = Pair {
+            site_count,
+            ..Pair::new(&manifest, &excerpt, &OPERATOR_SECRET)
+        };
+        pair.planner
+            .restore_timeouts((0..10).map(|id| (id, Some(20))).collect());
+        pair.connect();
+        while pair.grants.is_empty() {
+            pair.run_round(&[]);
+        }
+        let time_s = (pair.now - Instant(0)).as_secs_f64();
+        assert!(
+            expected_s.contains(&time_s),
+            "the first plan is at {time_s} s"
+        );
+    }
+}
+
+#[test]
+fn limit_is_not_delivered_before_the_inverter_of_a_retired_site_has_stopped() {
+    let mut manifest = draw_manifest(10, 1, &mut ChaCha8Rng::seed_from_u64(5));
+    manifest
+        .zones
+        .values_mut()
+        .for_each(|zone| zone.limits = [None; 2]);
+    let excerpt = manifest.build_node_manifest(NodeId(0)).unwrap();
+    let mut pair = Pair::new(&manifest, &excerpt, &OPERATOR_SECRET);
+    pair.planner.restore_timeouts(
+        (0..10)
+            .map(|id| (id, Some(if id == 1 { 30 } else { 1 })))
+            .collect(),
+    );
+    (0..100).for_each(|_| pair.run_round(&[]));
+    manifest.members.retain(|member| member.id != NodeId(1));
+    let limit = limit::Limit {
+        kind: limit::LimitKind::Zone(manifest.zones[&ZoneId(0)].name, Direction::Export),
+        power: Power(1_000),
+        starts_at: None,
+        ends_at: None,
+    };
+    pair.planner
+        .lock_planner()
+        .set_manifest(pair.now, Arc::new(manifest));
+    for expected in [None, Some(true)] {
+        (0..50).for_each(|_| pair.run_round(&[limit]));
+        assert_eq!(pair.planner.check_delivery(&limit), expected);
+    }
+}
+
+#[test]
+fn limit_is_not_delivered_by_the_envelopes_from_before_a_gap() {
+    let manifest = draw_manifest(10, 2, &mut ChaCha8Rng::seed_from_u64(5));
+    let mut pair = start_pair(&manifest);
+    let [lower, higher] = [1_000, 2_000].map(|power_w| limit::Limit {
+        kind: limit::LimitKind::Zone(manifest.zones[&ZoneId(0)].name, Direction::Export),
+        power: Power(power_w),
+        starts_at: None,
+        ends_at: None,
+    });
+    (0..120).for_each(|_| pair.run_round(&[lower]));
+    assert_eq!(pair.planner.check_delivery(&lower), Some(true));
+
+    pair.now += Duration::from_secs(60);
+    (pair.planner).handle_round(pair.now, &RoundReport::default(), vec![higher]);
+    assert_eq!(pair.planner.check_delivery(&higher), None);
+    pair.run_round(&[higher]);
+    assert_eq!(pair.planner.check_delivery(&higher), None);
+    (0..120).for_each(|_| pair.run_round(&[higher]));
+    assert_eq!(pair.planner.check_delivery(&higher), Some(true));
 }
 
 #[test]

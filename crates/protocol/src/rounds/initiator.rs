@@ -105,12 +105,7 @@ impl Rounds {
             }
             (None, None) => Basis::None,
         };
-        statement.zones = has_zones.then(|| {
-            let leased = statement.get_lease().map(|lease| lease.result.totals);
-            let totals = leased.or(held.map(|held| held.totals));
-            let site_count = totals.map_or(0, |totals| totals.get_site_count());
-            (self.zones).build_query(now, statement.topic, site_count, parameters)
-        });
+        statement.zones = has_zones.then(|| self.zones.build_query(now, statement.topic));
         self.ratio.complete_statement(context, id, &mut statement);
         log::debug!(
             "{:?} {} announces {id}: {statement}",

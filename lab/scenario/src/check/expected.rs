@@ -7,7 +7,7 @@ use crate::{Fault, FaultAction, Scenario, Site};
 use nexbridge_types::zone::Direction;
 
 /// Privacy may reserve this much charge at each end of the range.
-const RESERVE_POINTS: f64 = 1.8;
+pub(super) const RESERVE_POINTS: f64 = 1.8;
 
 /// Power in watts, as the range from the required to the possible value.
 ///

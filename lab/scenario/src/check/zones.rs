@@ -4,6 +4,7 @@
 //! it delivered, until the operator raises it.
 
 use super::circulation::{ROUNDING_W_PER_SITE, compute_ringing_power_w, compute_stop_time_s};
+use super::expected::RESERVE_POINTS;
 use super::run::slice_by_time;
 use super::{DISPATCH_DEADLINE_S, Figures, Rule, Run};
 use crate::FaultAction;
@@ -98,7 +99,7 @@ fn list_bounds(run: &Run, zone_id: ZoneId, direction: Direction) -> Vec<Bound> {
 }
 
 /// Returns the power in the direction of `sign` that no site can prevent at `time_s`: that of a battery which ignores
-/// its setpoint, the offset of an inverter that no site drives, and the overshoot of a step toward 0 W.
+/// its setpoint, the offset of an inverter that no site drives or can cancel, and the overshoot of a step toward 0 W.
 fn compute_uncontrolled_power_w(run: &Run, site_indexes: &[usize], sign: f64, time_s: f64) -> f64 {
     let snapshots = run.get_snapshots(time_s - 1.0, time_s + 1.0);
     let stop_time_s = compute_stop_time_s(run.scenario);
@@ -125,7 +126,18 @@ fn compute_uncontrolled_power_w(run: &Run, site_indexes: &[usize], sign: f64, ti
                 .is_none_or(|first| time_s < first.time_s + DISPATCH_DEADLINE_S);
         let offset_w =
             (run.scenario.get_inverter(index)).compute_steady_power(&site.nameplate, 0.0);
-        f64::from(is_idle) * IDLE_OFFSET_MULTIPLE * (sign * offset_w).max(0.0)
+        // Only a setpoint in the opposite direction cancels an offset.
+        let opposite_rating = if sign > 0.0 {
+            site.nameplate.max_charge
+        } else {
+            site.nameplate.max_discharge
+        };
+        let end_percent = if sign > 0.0 { 100.0 } else { 0.0 };
+        let is_blocked = opposite_rating.0 == 0
+            || (snapshots.iter()).any(|snapshot| {
+                (snapshot.rows[index].soc_percent - end_percent).abs() <= RESERVE_POINTS
+            });
+        f64::from(is_idle || is_blocked) * IDLE_OFFSET_MULTIPLE * (sign * offset_w).max(0.0)
     };
     site_indexes.iter().map(compute_site_power_w).sum::<f64>()
         + compute_ringing_power_w(run, site_indexes.iter().copied(), time_s, Some(sign))
