@@ -66,7 +66,6 @@ With one rule for all sites, a lease without the majority is zero everywhere, an
 
 | Measurement | Result |
 |---|---|
-| `--random-faults 45003000-45004999 --zones` | CAMPAIGN |
 | Power with a fifth of the sites out for a minute, as a share of a linear program's optimum (`lab/simulator/tests/zones.rs`, three seeds) | 0.9998 with ideal inverters; 0.94, 0.97 and 0.95 with field inverters |
 | Response of 4,000 simulated sites to seven setpoints, without zones and in 200 | Median 0.15 s in both; slowest 0.15 s and 0.18 s. Traffic per site rises by 2% |
 | A lowered limit binds at 40 real sites with ideal inverters, five times | 1.4 to 1.8 s |

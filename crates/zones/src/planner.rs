@@ -23,6 +23,8 @@ const MIN_SPREAD_TIME: Duration = Duration::from_millis(1_500);
 const SPREAD_AGE_FACTOR: u32 = 2;
 /// For the ramp at the end of a lease, and for the lag of an inverter without a profile.
 const STOP_MARGIN: Duration = Duration::from_secs(1);
+/// The sites use a raised envelope this long after its plan, and only then hide each other's powers.
+const REPORT_DELAY: Duration = Duration::from_secs(4);
 /// A plan then fits one message.
 const MAX_VACATED_SITE_COUNT: usize = 100_000;
 /// The spacing of the passes over all sites, while only a timeout is awaited.
@@ -87,6 +89,8 @@ pub(crate) struct Planner {
     reported_ids: Arc<[ZoneId]>,
     /// Of the sites in service without a zone. `None` until a census follows the newest manifest.
     unzoned_ratings: Option<Vec<[Power; 2]>>,
+    /// Until then `reported_ids` only loses zones.
+    reselect_at: Option<Instant>,
     /// That of the newest list.
     listed_site_count: u32,
     states: Arc<[ZoneState]>,
@@ -227,6 +231,7 @@ impl Planner {
         let zones = self.layout.zones.iter().zip(is_reported);
         let mut ids =
             Vec::from_iter(zones.filter_map(|(zone, is_reported)| is_reported.then_some(zone.id)));
+        ids.retain(|id| self.reselect_at.is_none() || self.reported_ids.binary_search(id).is_ok());
         ids.sort_unstable();
         self.reported_ids = ids.into();
     }
@@ -289,6 +294,7 @@ impl Planner {
         self.arrivals.push_back((now, plan.header.version));
         (self.plan, self.is_settled) = (Some(plan), false);
         self.review_at = self.review_at.min(now + REVIEW_PERIOD);
+        self.reselect_at = Some(now + REPORT_DELAY);
         self.update_reported_ids();
         self.update_states();
     }
@@ -325,6 +331,9 @@ impl Planner {
             (self.arrivals).pop_front_if(|(time, _)| *time + spread_time <= now)
         {
             self.require_version(version);
+        }
+        if self.reselect_at.take_if(|time| *time <= now).is_some() {
+            self.update_reported_ids();
         }
         let mut plan = None;
         if now >= self.review_at || self.may_permit_void_plan && has_most_sites {
