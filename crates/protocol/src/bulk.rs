@@ -378,7 +378,9 @@ impl BulkLink {
     }
 
     fn repeat_overdue_segments(&mut self, now: Instant) {
-        (self.stream).repeat_overdue_segments(now, self.link.liveness.get_reply_timeout());
+        let timeout = self.link.liveness.get_reply_timeout();
+        self.link
+            .repeat_overdue_segments(now, &mut self.stream, timeout);
     }
 
     fn reset_window(&mut self) {

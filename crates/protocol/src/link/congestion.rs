@@ -6,7 +6,9 @@
 use nexbridge_types::Instant;
 use std::time::Duration;
 
-/// Exceeds the jitter of a mobile link.
+/// Up to this delay the reply timeout follows a queue, as it must for overloaded hosts.
+const ONSET_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// A congestion lasts while the delay exceeds this, which is above the jitter of a mobile link.
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(300);
 /// A stall of either host delays the acknowledgements of one instant, and a queue those of a longer time.
 const MIN_SAMPLE_GAP: Duration = Duration::from_millis(50);
@@ -21,7 +23,12 @@ pub struct Congestion {
 impl Congestion {
     pub fn record_round_trip(&mut self, now: Instant, sample: Duration, least: Duration) {
         let since = self.delay.map_or(now, |(_, since)| since);
-        self.delay = (sample > least + MIN_QUEUE_DELAY).then_some((sample, since));
+        let min_delay = if self.is_standing {
+            MIN_QUEUE_DELAY
+        } else {
+            ONSET_QUEUE_DELAY
+        };
+        self.delay = (sample > least + min_delay).then_some((sample, since));
         self.is_standing = self.delay.is_some() && now - since >= MIN_SAMPLE_GAP;
     }
 

@@ -26,8 +26,6 @@ pub const COPY_DELAY: Duration = Duration::from_millis(40);
 /// From the first request. A busy host stalls for a few hundred ms, and a shorter timeout leaves its
 /// sites out of results. See journal/gather-repair.md.
 pub const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(350);
-/// A timer that expires this late shows a stall of this process.
-pub const MIN_OWN_STALL: Duration = Duration::from_millis(100);
 /// For this long after a stall, a peer is expected to have more.
 pub const STALL_MEMORY: Duration = Duration::from_secs(10);
 /// A down link is probed at most this far apart, which bounds the time to notice that a partition has healed.
@@ -84,8 +82,6 @@ pub struct Liveness {
     is_request_due: bool,
     retry_at: Option<Instant>,
     is_timer_restarted: bool,
-    /// The time by which a stall of this process has delayed the requests, until they have caught up.
-    request_delay: Duration,
 }
 
 impl Liveness {
@@ -109,7 +105,6 @@ impl Liveness {
             is_request_due: true,
             retry_at: None,
             is_timer_restarted: false,
-            request_delay: Duration::ZERO,
         }
     }
 
@@ -149,31 +144,20 @@ impl Liveness {
         self.tolerated_stall = stall;
     }
 
-    /// Takes the reply to `request` that directly follows the peer's previous datagram. If that ends a silence, the peer has
+    /// Takes the next datagram of the peer's sequence, before its acknowledgement. If that ends a silence, the peer has
     /// sent nothing meanwhile, so its host and not the link was the cause. After a longer one, its inverter has reverted.
-    fn record_stall(&mut self, now: Instant, request: Request) {
-        let (silence, recent_stall) = (now - request.sent_at, self.get_recent_stall(now));
-        // The requests to a peer that is known to stall are further apart.
-        let min_retry_count = if recent_stall.is_zero() {
-            REQUESTS_PER_TIMEOUT
-        } else {
-            1
-        };
-        if request.retry_count >= min_retry_count
-            && silence < REVERT_TIMEOUT
-            && self.acknowledged_at <= request.sent_at + self.round_trip.mean
-        {
-            (self.stall, self.stalled_at) = (recent_stall.max(silence), now);
+    pub fn record_stall(&mut self, now: Instant) {
+        let silence = (self.request)
+            .filter(|request| request.retry_count >= REQUESTS_PER_TIMEOUT)
+            .map(|request| now - request.sent_at);
+        if let Some(silence) = silence.filter(|silence| *silence < REVERT_TIMEOUT) {
+            (self.stall, self.stalled_at) = (self.get_recent_stall(now).max(silence), now);
         }
     }
 
-    /// Returns for how long the link waits for a peer that has stalled recently, or else zero.
-    fn get_stall_timeout(&self, now: Instant) -> Duration {
-        (self.get_recent_stall(now) * 3 / 2).min(REVERT_TIMEOUT)
-    }
-
-    pub fn has_stalling_peer(&self, now: Instant) -> bool {
-        !self.get_recent_stall(now).is_zero()
+    /// The send time of the newest datagram that the peer has acknowledged.
+    pub fn get_heard_time(&self) -> Instant {
+        self.heard_until
     }
 
     /// The time within which a reply is expected.
@@ -184,7 +168,7 @@ impl Liveness {
     /// Returns the send times of the datagrams whose replies are overdue on a slow link. Returns `None` if the peer
     /// may be stalled or behind a queue.
     pub fn find_overdue_period(&self, now: Instant) -> Option<RangeInclusive<Instant>> {
-        let is_delayed = self.has_stalling_peer(now) || self.congestion.is_standing();
+        let is_delayed = !self.get_recent_stall(now).is_zero() || self.congestion.is_standing();
         (self.needs_copies() && !is_delayed).then(|| {
             // The datagram and its reply may each need their copy.
             let timeout = self.get_reply_timeout() + COPY_DELAY * 2 + self.tolerated_stall;
@@ -272,14 +256,7 @@ impl Liveness {
                 sent_at: now,
                 retry_count: 0,
             });
-            let mut interval = self.get_request_interval(now);
-            // Otherwise each request of a starved host would wait for one of its stalls.
-            if self.is_up && self.get_retry_count() + 1 < REQUESTS_PER_TIMEOUT {
-                let skipped_time = interval.min(self.request_delay);
-                self.request_delay -= skipped_time;
-                interval -= skipped_time;
-            }
-            self.retry_at = Some(now + interval);
+            self.retry_at = Some(now + self.get_request_interval(now));
         }
         counter
     }
@@ -310,22 +287,16 @@ impl Liveness {
         }
     }
 
-    /// Returns the round trip of the acknowledged datagram, if it is known. `is_consecutive` is whether no datagram of the
-    /// peer is missing before this one. `own_delay` is the time for which this one has waited for a stall of this process.
+    /// Returns the round trip of the acknowledged datagram, if it is known.
     pub fn handle_acknowledgement(
         &mut self,
         now: Instant,
         acknowledgement: Acknowledgement,
-        is_consecutive: bool,
-        own_delay: Duration,
     ) -> Option<Duration> {
         let newest = self.next_counter.checked_sub(1)?;
         let lag = u64::from((newest as u16).wrapping_sub(acknowledgement.counter));
         let counter = newest.checked_sub(lag)?;
         let request = self.request.take_if(|request| counter >= request.counter);
-        if let Some(request) = request.filter(|_| is_consecutive) {
-            self.record_stall(now, request);
-        }
         self.acknowledged_at = now;
         let sent_at = self.send_times[(counter % SEND_HISTORY_LENGTH) as usize];
         if lag < SEND_HISTORY_LENGTH {
@@ -334,9 +305,7 @@ impl Liveness {
         let round_trip = (acknowledgement.get_exact_delay())
             .filter(|_| lag < SEND_HISTORY_LENGTH)
             .map(|delay| (now - sent_at).saturating_sub(delay));
-        if let Some(round_trip) = round_trip {
-            let sample =
-                (round_trip.saturating_sub(own_delay)).max(round_trip.min(self.round_trip.least));
+        if let Some(sample) = round_trip {
             let has_sample = self.round_trip.has_sample();
             if has_sample {
                 (self.congestion).record_round_trip(now, sample, self.round_trip.least);
@@ -348,7 +317,6 @@ impl Liveness {
         }
         if request.is_some() {
             (self.is_up, self.is_suspect, self.retry_at) = (true, false, None);
-            self.request_delay = Duration::ZERO;
             // The peer's clock is known only to the jitter of few samples, and every ramp is timed by it.
             self.is_request_due = self.round_trip.has_few_samples();
         }
@@ -357,21 +325,17 @@ impl Liveness {
 
     /// Returns whether the awaited frames are to be repeated.
     pub fn handle_timeout(&mut self, now: Instant) -> bool {
-        let Some(retry_at) = self.retry_at.take_if(|retry_at| now >= *retry_at) else {
+        if self.retry_at.take_if(|retry_at| now >= *retry_at).is_none() {
             return false;
-        };
-        self.congestion.handle_silence(now - self.acknowledged_at);
-        if now - retry_at > MIN_OWN_STALL {
-            self.request_delay = now - retry_at;
         }
-        let min_timeout =
-            (MIN_LINK_TIMEOUT + self.tolerated_stall).max(self.get_stall_timeout(now));
+        self.congestion.handle_silence(now - self.acknowledged_at);
         self.is_request_due = true;
         if let Some(request) = &mut self.request {
             // Counting retries keeps a stall of this process from looking like a silent peer.
             request.retry_count += 1;
             let is_silent = request.retry_count >= REQUESTS_PER_TIMEOUT
-                && (self.is_suspect || now - request.sent_at >= min_timeout);
+                && (self.is_suspect
+                    || now - request.sent_at >= MIN_LINK_TIMEOUT + self.tolerated_stall);
             if self.is_up && is_silent {
                 self.mark_down(now, true);
             }
@@ -392,9 +356,7 @@ impl Liveness {
         } else if retry_count + 1 >= REQUESTS_PER_TIMEOUT {
             timeout
         } else if !self.needs_copies() {
-            // Each request adds to the load of a starved host.
-            (timeout / OVERLAPPING_REQUEST_COUNT)
-                .max(self.get_stall_timeout(now) / REQUESTS_PER_TIMEOUT)
+            timeout / OVERLAPPING_REQUEST_COUNT
         } else if retry_count == 0 && now - self.acknowledged_at < timeout {
             // The peer is running, so one request probably repairs the loss.
             timeout

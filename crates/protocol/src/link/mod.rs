@@ -13,9 +13,7 @@ mod stream;
 mod window;
 
 pub use handshake::Identity;
-pub use liveness::{
-    COPY_DELAY, Liveness, MIN_LINK_TIMEOUT, MIN_OWN_STALL, STALL_MEMORY, Wait, needs_copies,
-};
+pub use liveness::{COPY_DELAY, Liveness, MIN_LINK_TIMEOUT, STALL_MEMORY, Wait, needs_copies};
 pub use sealed::{open_message, seal_message};
 pub use stream::{BacklogOverflow, Stream, StreamLimits};
 
@@ -49,10 +47,6 @@ const REKEY_INTERVAL: Duration = Duration::from_secs(3600);
 const MIN_BURST_LENGTH: u64 = 4;
 /// For this long after a burst of loss, a link is expected to have more.
 const LOSS_BURST_MEMORY: Duration = Duration::from_secs(60);
-/// Within this time after a stall, each link has had another datagram.
-const MAX_OVERFLOW_DELAY: Duration = Duration::from_secs(1);
-/// Within this time after a stall, the process has read the datagrams that have waited for it.
-const MAX_READ_DURATION: Duration = Duration::from_millis(20);
 /// After this many processes of the peer, the link starts again instead of remembering another.
 const MAX_FORMER_INCARNATION_COUNT: usize = 64;
 
@@ -96,8 +90,6 @@ pub struct Link {
     window: ReplayWindow,
     highest_received_at: Instant,
     loss_bursts_expected_until: Instant,
-    /// The end of this process's newest stall.
-    resumed_at: Option<Instant>,
     is_reply_due: bool,
     has_peer_restarted: bool,
     /// The peer's incarnations whose streams this node has discarded.
@@ -129,7 +121,6 @@ impl Link {
             window: ReplayWindow::default(),
             highest_received_at: now,
             loss_bursts_expected_until: now,
-            resumed_at: None,
             is_reply_due: false,
             has_peer_restarted: false,
             former_incarnations: Vec::new(),
@@ -165,20 +156,31 @@ impl Link {
 
     /// Longer datagrams are sent in fragments.
     pub fn get_max_datagram_length(&self) -> Option<usize> {
-        Some(self.path_mtu.get_max_length()).filter(|length| *length < MAX_DATAGRAM_LENGTH)
+        self.path_mtu.get_limit()
     }
 
     pub fn has_loss_bursts(&self, now: Instant) -> bool {
         now < self.loss_bursts_expected_until
     }
 
-    /// Takes the end of a stall of this process. The delays and the losses in its socket are no fault of the link.
-    pub fn handle_own_stall(&mut self, now: Instant) {
-        self.resumed_at = Some(now);
-    }
-
-    fn has_resumed_within(&self, now: Instant, duration: Duration) -> bool {
-        self.resumed_at.is_some_and(|time| now - time < duration)
+    /// Repeats the segments of `stream` that are unacknowledged after `timeout`, in fragments if the path drops them.
+    pub fn repeat_overdue_segments(
+        &mut self,
+        now: Instant,
+        stream: &mut Stream,
+        timeout: Duration,
+    ) {
+        if let Some(length) = stream.find_blocked_length(self.liveness.get_heard_time())
+            && let Some(limit) = self
+                .path_mtu
+                .handle_black_hole(now, DATAGRAM_OVERHEAD + LinkHeader::LENGTH + length)
+        {
+            log::warn!(
+                "the path to node {} drops long datagrams, as a small MTU does; sending at most {limit} bytes in each",
+                self.peer.id
+            );
+        }
+        stream.repeat_overdue_segments(now, timeout);
     }
 
     /// Returns the time that a datagram which arrives `now` has spent in the network and in queues.
@@ -326,36 +328,19 @@ impl Link {
         if self.window.get_highest() == Some(counter) {
             (self.address, self.highest_received_at) = (Some(source), now);
         }
-        if !self.liveness.is_up() {
-            self.path_mtu.handle_outage();
+        if is_consecutive {
+            self.liveness.record_stall(now);
         }
-        if let Some(Acknowledgement { counter, .. }) = header.acknowledgement
-            && let Some(length) = self.path_mtu.handle_acknowledgement(now, counter)
-        {
-            log::warn!(
-                "the path to node {} drops long datagrams, as a small MTU does; sending at most {length} bytes in each",
-                self.peer.id
-            );
-        }
-        let mut own_delay = Duration::ZERO;
-        if self.has_resumed_within(now, MAX_READ_DURATION) {
-            own_delay = (self.estimate_transit(now, header.sent_at))
-                .saturating_sub(self.liveness.round_trip.least / 2);
-        }
-        let round_trip = (header.acknowledgement).and_then(|acknowledgement| {
-            self.liveness
-                .handle_acknowledgement(now, acknowledgement, is_consecutive, own_delay)
-        });
+        let round_trip = (header.acknowledgement)
+            .and_then(|acknowledgement| self.liveness.handle_acknowledgement(now, acknowledgement));
         self.peer_clock
             .handle_datagram(now, header.sent_at, round_trip);
         // A timeout alone proves no loss. An overloaded host would cause them, and then more traffic.
         let is_one_way = self.liveness.is_probing() && self.liveness.has_recent_timeout(now);
         // Jitter also leaves gaps, by reordering a batch of datagrams. Only a loss makes an end repeat them.
         let is_burst = missing_count >= MIN_BURST_LENGTH
-            && !self.has_resumed_within(now, MAX_OVERFLOW_DELAY)
             && (header.is_request || self.liveness.has_recent_timeout(now));
-        // A stalled peer loses what overflows its socket, and the traffic for bursts would starve it further.
-        if was_working && (is_burst || is_one_way) && !self.liveness.has_stalling_peer(now) {
+        if was_working && (is_burst || is_one_way) {
             self.loss_bursts_expected_until = now + LOSS_BURST_MEMORY;
         }
         if !self.liveness.is_probing() {
@@ -475,15 +460,13 @@ impl Link {
             acknowledgement,
         };
         header.encode(&mut &mut *plaintext);
-        let max_length = self.path_mtu.get_max_length() - DATAGRAM_OVERHEAD;
+        let max_length = self.path_mtu.update_max_length(now) - DATAGRAM_OVERHEAD;
         if plaintext.len() <= max_length {
-            let length = self.encrypt_plaintext(now, identity, header, plaintext, datagram);
+            let length = self.encrypt_plaintext(now, identity, plaintext, datagram);
             return Some((address, length));
         }
-        // The acknowledgement names the last fragment, which must show that the path carries the full length.
         let chunks = plaintext[LinkHeader::LENGTH..]
-            .rchunks(max_length - LinkHeader::LENGTH - FRAGMENT_OVERHEAD)
-            .rev();
+            .chunks(max_length - LinkHeader::LENGTH - FRAGMENT_OVERHEAD);
         let count = chunks.len() as u8;
         for (index, bytes) in (0..).zip(chunks) {
             let mut plaintext = Vec::new();
@@ -494,24 +477,22 @@ impl Link {
                 bytes,
             }
             .encode(&mut plaintext);
-            let length = self.encrypt_plaintext(now, identity, header, &plaintext, datagram);
+            let length = self.encrypt_plaintext(now, identity, &plaintext, datagram);
             (self.unsent_fragments).push_back((address, datagram[..length].to_vec()));
         }
         self.poll_queued_datagram(datagram)
     }
 
-    /// `plaintext` starts with `header`. Returns the length of the datagram.
+    /// Returns the length of the datagram.
     fn encrypt_plaintext(
         &mut self,
         now: Instant,
         identity: &Identity,
-        header: LinkHeader,
         plaintext: &[u8],
         mut output: &mut [u8],
     ) -> usize {
         let counter = self.liveness.record_send(now);
         let length = plaintext.len() + DATAGRAM_OVERHEAD;
-        (self.path_mtu).record_send(counter as u16, length, header.is_request);
         Header {
             kind: Kind::Data,
             sender: identity.id,

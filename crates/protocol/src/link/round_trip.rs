@@ -12,10 +12,6 @@ const RECOVERY_DIVISOR: u32 = 4;
 const LEAST_ROUND_TRIP_RISE: Duration = Duration::from_millis(1);
 const MIN_RETRY_MARGIN: Duration = Duration::from_millis(20);
 const MAX_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
-/// The shortest of this many samples has a path's standing queue, but hardly any stall.
-const RECENT_SAMPLE_COUNT: usize = 8;
-/// The reply timeout exceeds twice that sample by at most this.
-const MAX_JITTER_MARGIN: Duration = Duration::from_millis(100);
 
 pub struct RoundTrip {
     /// The least excess of the reply timeout over the round trip.
@@ -26,9 +22,7 @@ pub struct RoundTrip {
     pub least: Duration,
     /// Only a datagram that was sent at this time or later gives the next sample.
     sampled_at: Instant,
-    /// Newest first.
-    recent_samples: [Duration; RECENT_SAMPLE_COUNT],
-    recent_minimum: Duration,
+    previous_sample: Duration,
     sample_count: u8,
 }
 
@@ -40,8 +34,7 @@ impl Default for RoundTrip {
             deviation: INITIAL_ROUND_TRIP / 4,
             least: Duration::ZERO,
             sampled_at: Instant::default(),
-            recent_samples: [Duration::MAX; _],
-            recent_minimum: MAX_REPLY_TIMEOUT,
+            previous_sample: Duration::MAX,
             sample_count: 0,
         }
     }
@@ -56,13 +49,7 @@ impl RoundTrip {
         self.sample_count < EARLY_SAMPLE_COUNT
     }
 
-    /// Stalls of either host do not prolong it. A retransmission that waited for them would add one stall to the next.
     pub fn get_reply_timeout(&self) -> Duration {
-        let limit = self.recent_minimum * 2 + MAX_JITTER_MARGIN.max(self.min_retry_margin);
-        self.get_smoothed_timeout().min(limit)
-    }
-
-    fn get_smoothed_timeout(&self) -> Duration {
         (self.mean + (self.deviation * 4).max(self.min_retry_margin)).min(MAX_REPLY_TIMEOUT)
     }
 
@@ -78,7 +65,7 @@ impl RoundTrip {
         if sent_at < self.sampled_at {
             return;
         }
-        let (timeout, previous) = (self.get_smoothed_timeout(), self.recent_samples[0]);
+        let (timeout, previous) = (self.get_reply_timeout(), self.previous_sample);
         // A link that has timed out needs the whole rise at once, or it keeps failing.
         let max_sample = if is_link_up {
             timeout * 2
@@ -86,20 +73,13 @@ impl RoundTrip {
             Duration::MAX
         };
         let sample = round_trip.min(previous.clamp(timeout, max_sample));
-        // Stalls give scattered samples, and a longer path or a queue similar ones.
-        let is_similar = |other: &Duration| other.abs_diff(round_trip) < round_trip / 4;
-        if !is_link_up || self.recent_samples[..2].iter().all(is_similar) {
-            self.recent_samples.fill(previous);
-        }
         // A congestion that has ended must not prolong the timeout, for which every epoch would wait.
         let longer_sample = round_trip.max(previous);
         if longer_sample < self.mean / RECOVERY_DIVISOR {
             (self.mean, self.deviation) = (longer_sample, longer_sample / 2);
         }
         self.sampled_at = now;
-        self.recent_samples.rotate_right(1);
-        self.recent_samples[0] = round_trip;
-        self.recent_minimum = self.recent_samples.into_iter().fold(round_trip, Ord::min);
+        self.previous_sample = round_trip;
         self.least = match self.sample_count {
             0 => round_trip,
             _ => round_trip.min(self.least + LEAST_ROUND_TRIP_RISE),
@@ -114,25 +94,5 @@ impl RoundTrip {
         // The smoothing gains are those of RFC 6298.
         self.deviation = (self.deviation * 3 + self.mean.abs_diff(sample)) / 4;
         self.mean = (self.mean * 7 + sample) / 8;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn timeout_follows_a_standing_queue_and_ignores_stalls() {
-        let measure_timeout = |samples_ms: &[u64]| {
-            let (mut round_trip, mut now) = (RoundTrip::default(), Instant(0));
-            for sample_ms in [40; 20].iter().chain(samples_ms.iter().cycle().take(60)) {
-                let (sent_at, sample) = (now, Duration::from_millis(*sample_ms));
-                now += sample;
-                round_trip.add_sample(now, sent_at, sample, true);
-            }
-            round_trip.get_reply_timeout().as_millis()
-        };
-        assert!(measure_timeout(&[400, 450]) > 450);
-        assert!(measure_timeout(&[700, 400, 600, 50, 300]) <= 200);
     }
 }

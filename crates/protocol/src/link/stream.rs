@@ -5,7 +5,7 @@
 
 use super::window::Window;
 use crate::wire::DatagramError;
-use crate::wire::stream::{MAX_SEQUENCE_SPAN, Segment, StreamAcknowledgement};
+use crate::wire::stream::{MAX_SEQUENCE_SPAN, SEGMENT_OVERHEAD, Segment, StreamAcknowledgement};
 use nexbridge_types::service::{
     MAX_MESSAGE_LENGTH, MAX_RELIABLE_BACKLOG, MAX_RELIABLE_MESSAGE_LENGTH,
 };
@@ -18,6 +18,9 @@ const PREFIX_LENGTH: usize = size_of::<u32>();
 const REORDERING_THRESHOLD: u32 = 3;
 /// A segment is not lost before the stream's own round trip has passed with this margin for jitter.
 const RETRANSMISSION_MARGIN: Duration = Duration::from_millis(20);
+
+/// At 5% loss each way, a segment goes unacknowledged this often in a row with probability 1e-8.
+const BLOCKED_LOSS_COUNT: u8 = 8;
 
 #[derive(Clone, Copy)]
 pub struct StreamLimits {
@@ -86,6 +89,8 @@ pub struct Stream {
     unsent_index: usize,
     in_flight_count: usize,
     lost_count: usize,
+    /// The proven losses of the oldest unacknowledged segment, and when the last lost copy was sent.
+    first_losses: (u8, Instant),
     backlog_length: usize,
     window: Window,
     /// Starts with the first missing segment, whose number is `next_sequence`.
@@ -110,6 +115,7 @@ impl Stream {
             unsent_index: 0,
             in_flight_count: 0,
             lost_count: 0,
+            first_losses: Default::default(),
             backlog_length: 0,
             window: Window::new(limits.max_window),
             incoming: VecDeque::new(),
@@ -208,6 +214,20 @@ impl Stream {
         })
     }
 
+    /// Returns the length of the oldest segment's frame, once it has been lost too often for chance. A loss counts only if the
+    /// peer has acknowledged a later datagram, that of `heard_until`, so no delay or outage adds to them.
+    pub fn find_blocked_length(&mut self, heard_until: Instant) -> Option<usize> {
+        let (segment, (count, counted_at)) = (self.outgoing.front()?, &mut self.first_losses);
+        let SegmentState::InFlight { sent_at, .. } = segment.state else {
+            return None;
+        };
+        if sent_at >= heard_until || sent_at == *counted_at {
+            return None;
+        }
+        (*count, *counted_at) = ((*count + 1) % BLOCKED_LOSS_COUNT, sent_at);
+        (*count == 0).then_some(SEGMENT_OVERHEAD + segment.bytes.len())
+    }
+
     /// Queues every segment again whose acknowledgement is overdue. The link's `reply_timeout` may
     /// lack the delay of the stream's own queue.
     pub fn repeat_overdue_segments(&mut self, now: Instant, reply_timeout: Duration) {
@@ -261,6 +281,7 @@ impl Stream {
         {
             self.first_sequence = self.first_sequence.wrapping_add(1);
             self.unsent_index -= 1;
+            self.first_losses = Default::default();
             self.backlog_length -= segment.bytes.len();
         }
         let is_drained = was_awaiting_reply && !self.is_awaiting_reply();

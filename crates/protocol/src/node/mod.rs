@@ -22,7 +22,7 @@ pub use transmit::Transmit;
 use crate::bulk::BulkLink;
 use crate::command::Command;
 use crate::context::Context;
-use crate::link::{Identity, Link, Liveness, MIN_LINK_TIMEOUT, MIN_OWN_STALL};
+use crate::link::{Identity, Link, Liveness, MIN_LINK_TIMEOUT};
 use crate::rounds::Rounds;
 use crate::{Counters, EpochTap};
 use neighbor::{Neighbor, build_link_sets, has_loss_bursts, has_slow_links};
@@ -281,12 +281,6 @@ impl Node {
     /// After a pause, every link must prove itself again. Queued datagrams cannot, so their frames are discarded.
     fn detect_pause(&mut self, now: Instant) {
         let last_active_at = std::mem::replace(&mut self.last_active_at, now);
-        // The battery's timers depend on the charge level, and what the links send must not.
-        if now - last_active_at > MIN_OWN_STALL
-            && (self.link_timeouts.iter()).any(|time| now - *time > MIN_OWN_STALL)
-        {
-            (self.neighbors.iter_mut()).for_each(|neighbor| neighbor.link.handle_own_stall(now));
-        }
         if now - last_active_at <= MIN_LINK_TIMEOUT {
             return;
         }

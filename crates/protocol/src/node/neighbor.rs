@@ -83,7 +83,7 @@ impl Neighbor {
         let timeout =
             (liveness.get_reply_timeout()).max(liveness.find_repetition_age().unwrap_or_default());
         for stream in &mut self.streams {
-            stream.repeat_overdue_segments(now, timeout);
+            self.link.repeat_overdue_segments(now, stream, timeout);
         }
     }
 

@@ -230,12 +230,13 @@ impl Rounds {
         }
     }
 
-    /// Returns the age of the oldest epoch of the term `rank` that no finished one has overtaken.
+    /// Returns the age of the oldest epoch of the term `rank` that no finished one has overtaken. One that has every
+    /// child's sum and no total has met a crash, and shows no load.
     fn measure_unfinished_time(&mut self, now: Instant, rank: Rank) -> Duration {
         let own_epochs = (self.epochs.iterate_attached()).filter(|epoch| epoch.id.rank == rank);
         let oldest = own_epochs
             .rev()
-            .take_while(|epoch| !epoch.is_collected)
+            .take_while(|epoch| !epoch.is_collected && epoch.engine.get_sum().is_none())
             .last();
         oldest.map_or(Duration::ZERO, |epoch| now - epoch.started_at)
     }

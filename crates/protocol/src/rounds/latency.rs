@@ -3,7 +3,6 @@
 //! An epoch crosses the mesh twice, but it also waits for failed links, which an announcement bypasses.
 //! The age at which announcements reach the sites therefore limits the latency that leases allow for.
 
-use super::stalls::find_common_delay;
 use crate::context::LinkActivity;
 use crate::link::needs_copies;
 use crate::wire::announcement::MAX_STRETCHED_PERIOD;
@@ -20,10 +19,6 @@ pub const MAX_AGE_FACTOR: u32 = 2;
 const QUEUED_EPOCH_COUNT: u32 = 3;
 /// An epoch of a random mesh spends about this many round trips on the links, where it causes no load.
 const ROUND_TRIPS_PER_EPOCH: u32 = 6;
-/// From the initiator of a large random mesh to the last site and back.
-const MAX_HOP_COUNT: u32 = 20;
-/// Load or a deep mesh prolongs an epoch to at most this multiple of the latency that its flood shows.
-const MAX_DURATION_PER_LATENCY: u32 = 2;
 
 struct Sample {
     duration: Duration,
@@ -35,8 +30,6 @@ pub struct LatencyEstimator {
     samples: VecDeque<Sample>,
     /// The median least round trip of the initiator's links.
     least_round_trip: Duration,
-    /// The time that queues and stalls add to the round trips of a quarter of those links.
-    link_delay: Duration,
 }
 
 impl LatencyEstimator {
@@ -58,25 +51,15 @@ impl LatencyEstimator {
         round_trips.sort_unstable();
         self.least_round_trip =
             (round_trips.get(round_trips.len() / 2).copied()).unwrap_or_default();
-        let measured_links = links.iter().filter(|link| !link.least_round_trip.is_zero());
-        self.link_delay = find_common_delay(measured_links.map(|link| {
-            (link.round_trip.saturating_sub(link.least_round_trip)).max(link.recent_stall)
-        }));
     }
 
     /// Returns the timing of a mesh whose epochs take `duration`. `base_period` is the manifest's.
     pub fn build_timing(&self, base_period: Duration, duration: Duration) -> LeaseTiming {
-        let limit = self.samples.iter().map(|sample| sample.max_latency).max();
-        let transit_time = self.least_round_trip * ROUND_TRIPS_PER_EPOCH;
-        // A few slow or dead sites delay an epoch too, and fewer epochs would only delay the next total. Load also
-        // delays the mean site, or the initiator's links.
-        let max_duration = limit.map_or(duration, |limit| {
-            (limit * MAX_DURATION_PER_LATENCY).max(transit_time + self.link_delay * MAX_HOP_COUNT)
-        });
-        let queueing_time = duration.min(max_duration).saturating_sub(transit_time);
+        let queueing_time = duration.saturating_sub(self.least_round_trip * ROUND_TRIPS_PER_EPOCH);
         let stretched_period = (queueing_time / QUEUED_EPOCH_COUNT).min(MAX_STRETCHED_PERIOD);
         // A multiple keeps the instants at which sites write, also for those that hear of it late.
         let multiple = stretched_period.div_duration_f64(base_period).round() as u32;
+        let limit = self.samples.iter().map(|sample| sample.max_latency).max();
         LeaseTiming::new(
             (base_period * multiple)
                 .min(MAX_STRETCHED_PERIOD)
@@ -122,24 +105,6 @@ mod tests {
                 least_round_trip: Duration::from_millis(round_trip_ms),
                 ..LatencyEstimator::default()
             };
-            let timing = estimator.build_timing(base_period, duration);
-            assert_eq!(timing.period, Duration::from_millis(expected_ms));
-        }
-    }
-
-    #[test]
-    fn long_epoch_stretches_the_period_only_if_the_mean_site_or_the_links_are_slow_too() {
-        let [base_period, duration] = [500, 4_740].map(Duration::from_millis);
-        for (mean_age_ms, link_delay_ms, expected_ms) in
-            [(150, 10, 500), (900, 10, 1_500), (150, 300, 1_500)]
-        {
-            let mut estimator = LatencyEstimator {
-                least_round_trip: Duration::from_millis(40),
-                link_delay: Duration::from_millis(link_delay_ms),
-                ..LatencyEstimator::default()
-            };
-            let [mean_age, reply_timeout] = [mean_age_ms, 60].map(Duration::from_millis);
-            estimator.add_sample(duration, mean_age, reply_timeout);
             let timing = estimator.build_timing(base_period, duration);
             assert_eq!(timing.period, Duration::from_millis(expected_ms));
         }

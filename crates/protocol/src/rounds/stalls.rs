@@ -23,15 +23,10 @@ pub fn has_stalling_peer(links: &[LinkActivity]) -> bool {
 
 /// Returns the stall for which epochs are to wait. A gateway's neighbors are a sample of the fleet.
 pub fn find_common_stall(links: &[LinkActivity]) -> Duration {
-    find_common_delay(links.iter().map(|link| link.recent_stall))
-}
-
-/// Takes one of `delays` per link, and returns the longest that is common.
-pub fn find_common_delay(delays: impl Iterator<Item = Duration>) -> Duration {
-    let mut delays = Vec::from_iter(delays);
-    delays.sort_unstable_by_key(|delay| std::cmp::Reverse(*delay));
-    (delays
-        .get(delays.len() / NEIGHBORS_PER_COMMON_STALL)
+    let mut stalls = Vec::from_iter(links.iter().map(|link| link.recent_stall));
+    stalls.sort_unstable_by_key(|stall| std::cmp::Reverse(*stall));
+    (stalls
+        .get(stalls.len() / NEIGHBORS_PER_COMMON_STALL)
         .copied())
     .unwrap_or_default()
 }

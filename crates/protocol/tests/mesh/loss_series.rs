@@ -1,4 +1,4 @@
-//! How long epochs wait for sites that stall or have died.
+//! How long epochs wait for a dead site on a slow link.
 
 use crate::network::Network;
 use nexbridge_protocol::Direction;
@@ -7,34 +7,6 @@ use nexbridge_protocol::wire::frame::Frame;
 use nexbridge_push_sum::gather::GatherMessage;
 use nexbridge_types::NodeId;
 use std::sync::mpsc::channel;
-
-const SITE_COUNT: u32 = 12;
-const GATEWAY: usize = SITE_COUNT as usize;
-const STALLING_SITE: usize = 6;
-
-/// Runs one stall of `duration_s` and the 20 ms after it, and returns the number of sites in the gateway's lease.
-fn run_stall(network: &mut Network, duration_s: f64) -> u32 {
-    network.hosts[STALLING_SITE].is_paused = true;
-    network.run_for(duration_s);
-    network.hosts[STALLING_SITE].is_paused = false;
-    network.run_for(0.02);
-    network.get_site_count(GATEWAY).unwrap()
-}
-
-#[test]
-fn starved_site_stays_counted_and_soon_reports_without_a_dead_neighbor() {
-    let mut network = Network::start_dense(SITE_COUNT, 20);
-    let durations_s = [0.65, 0.3, 0.55, 0.15, 0.7, 0.45];
-    for duration_s in durations_s.repeat(3) {
-        run_stall(&mut network, duration_s);
-    }
-    for duration_s in durations_s.repeat(10) {
-        assert_eq!(run_stall(&mut network, duration_s), SITE_COUNT);
-    }
-    network.hosts[STALLING_SITE + 1].is_paused = true;
-    let site_counts = durations_s.map(|duration_s| run_stall(&mut network, duration_s));
-    assert_eq!(site_counts.last(), Some(&(SITE_COUNT - 1)));
-}
 
 /// Stops `site`, and returns whether site 6 resets that link in an epoch while it is still up.
 fn is_reset_before_verdict(network: &mut Network, site: usize) -> bool {
