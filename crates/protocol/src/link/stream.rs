@@ -181,8 +181,14 @@ impl Stream {
     /// Whether the window admits a segment that waits. Those that have arrived behind a gap occupy no queue.
     pub fn has_sendable_segment(&self) -> bool {
         let end_index = self.outgoing.len().min(self.limits.max_sequence_span);
-        self.in_flight_count < self.window.get_size()
-            && (self.lost_count > 0 || self.unsent_index < end_index)
+        // The others would be lost like the oldest one.
+        let is_blocked = self.first_losses.0 >= BLOCKED_LOSS_COUNT / 2;
+        let window_size = if is_blocked {
+            1
+        } else {
+            self.window.get_size()
+        };
+        self.in_flight_count < window_size && (self.lost_count > 0 || self.unsent_index < end_index)
     }
 
     /// Returns the next segment to send, if it has at most `max_length` bytes.
