@@ -37,6 +37,9 @@ together gave a leaving site among 8 fast ones to 4.88 points, where the first a
   counted on its balancing flow: the island delivered 0.9 MW (`--schedule` seed 58). Activity now follows from the order alone, which floods like a setpoint.
 - A gateway that has just started shows the offset without the schedule. The status checker allowed only whole commands of the past, and failed 6 of 60 seeds.
   Near a fault it now allows a sum of past values of the layers.
+- Each gateway first checked by itself that an order edits the newest one. A reviewer sent an edit to a gateway that had just been cut off, and when the partition
+  healed, its older steps replaced a delivered schedule. Of two concurrent imports, both could be delivered and one lost. An order now needs a majority's votes before any node holds it.
+- The time between a file's periods was 0 W, so two intraday corrections erased the hours between them.
 - My first simulated day left the charge target by 6.8 points. Its 11 unequal sites count as fewer than 10, so the figure had steps of 4 points.
 
 ## Result

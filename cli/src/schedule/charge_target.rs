@@ -47,5 +47,5 @@ fn parse_target(arguments: &ChargeTargetArguments) -> Result<ChargeTarget> {
 pub fn run_charge_target(arguments: ChargeTargetArguments) -> Result<ExitCode> {
     let target = (!arguments.level.eq_ignore_ascii_case("off")).then(|| parse_target(&arguments));
     let edit = BaselineEdit::SetChargeTarget(target.transpose()?);
-    change_baseline(&arguments.operator, "charge-target", edit, |_, _| Ok(()))
+    change_baseline(&arguments.operator, "charge-target", &[edit], |_, _| Ok(()))
 }

@@ -11,8 +11,19 @@ use nexbridge_types::{FleetTime, Power};
 use std::collections::BTreeMap;
 use std::path::Path;
 
-const TIME_COLUMNS: [&[&str]; 4] = [&["start_time"], &["start"], &["from"], &["time"]];
-const END_COLUMNS: [&str; 3] = ["end_time", "end", "to"];
+const TIME_COLUMNS: [&[&str]; 5] = [
+    &["start_time"],
+    &["start"],
+    &["delivery_start"],
+    &["from"],
+    &["time"],
+];
+const END_COLUMNS: [&str; 5] = ["end_time", "end", "delivery_end", "to", "until"];
+/// A cell with one of these states the sign apart from the power.
+const DIRECTION_WORDS: [&str; 6] = ["buy", "sell", "charge", "discharge", "import", "export"];
+/// A gap of at most this length comes from an inclusive end, such as 08:14.
+const MAX_INCLUSIVE_GAP_MS: u64 = 60_000;
+const HOUR_MS: u64 = 3_600_000;
 const RAMP_COLUMN: &str = "ramp_mw_per_min";
 /// The power columns, and then the ramp's.
 const NUMBER_COLUMNS: &[&str] = &[
@@ -53,18 +64,26 @@ fn find_power_column(row: &Row) -> Result<&'static str, FileError> {
     }
 }
 
-/// Returns valid steps, the last of which ends the file's time. `ramp` is that of the rows without their own.
+/// Returns valid steps for each span that the rows cover without a gap. The last step of a span ends it. `ramp` is that of the rows without their own.
 pub fn read_schedule_file(
     path: &Path,
     ramp: Power,
     options: &TimeOptions,
-) -> Result<Vec<ScheduleStep>, FileError> {
+) -> Result<Vec<Vec<ScheduleStep>>, FileError> {
     let own_layouts = TIME_COLUMNS.map(|column| Layout::new(column, NUMBER_COLUMNS));
     let market_layouts = ENTSO_E_ZONES.map(|zone| Layout::from_entso_e(zone, NUMBER_COLUMNS));
-    let layout = Layout::detect(path, &[own_layouts, market_layouts].concat())?;
+    let layout = Layout::detect(path, &[&own_layouts[..], &market_layouts].concat())?;
     let (mut periods, time_column) = (BTreeMap::new(), layout.get_time_column());
     let read_row = |TimedRow { row, start, end }: TimedRow| {
         let column = find_power_column(row)?;
+        if let Some(name) = row
+            .get_column_names()
+            .iter()
+            .find(|name| DIRECTION_WORDS.contains(&row.get_text(name).to_lowercase().as_str()))
+        {
+            let reason = "is not read; remove the column, and make the power negative for charging";
+            return Err(row.reject_value(name, reason));
+        }
         let power = parse_power_cell(row, column, true)?;
         // A list of 24 hours a day has an empty row for the hour that daylight saving time skips.
         if start == Err(TimeError::Skipped) && power.is_none_or(|power| power == Power::ZERO) {
@@ -99,10 +118,14 @@ pub fn read_schedule_file(
         .ok_or_else(|| FileError::new(path, "the file has no rows"))?;
     let file_end = find_file_end(&periods)
         .map_err(|reason| FileError::new(path, reason).at_line(last_line))?;
-    let (mut steps, mut step_lines) = (Vec::new(), Vec::new());
+    let (mut spans, mut steps, mut step_lines) = (Vec::new(), Vec::new(), Vec::new());
+    let mut span_start = 0;
     for (index, Period { step, end }) in periods.iter().enumerate() {
         let gap_start = match periods.get(index + 1) {
-            Some(next) => end.filter(|end| *end < next.step.starts_at),
+            Some(next) => find_gap_start(*end, next.step.starts_at).map_err(|reason| {
+                let message = format!("the period {reason} line {}", lines[index + 1]);
+                FileError::new(path, message).at_line(lines[index])
+            })?,
             None => file_end,
         };
         steps.push(*step);
@@ -112,11 +135,31 @@ pub fn read_schedule_file(
             ..*step
         }));
         step_lines.resize(steps.len(), lines[index]);
+        if gap_start.is_some() || index + 1 == periods.len() {
+            spans.push(steps[span_start..].to_vec());
+            span_start = steps.len();
+        }
     }
-    let schedule = Schedule(steps);
-    (schedule.check_steps())
+    (Schedule(steps).check_steps())
         .map_err(|(index, error)| FileError::new(path, error).at_line(step_lines[index]))?;
-    Ok(schedule.0)
+    Ok(spans)
+}
+
+/// Returns a period's `end` if a gap separates it from `next_start`.
+fn find_gap_start(
+    end: Option<FleetTime>,
+    next_start: FleetTime,
+) -> Result<Option<FleetTime>, &'static str> {
+    match end.map(|end| next_start.0.checked_sub(end.0)) {
+        None | Some(Some(0)) => Ok(None),
+        // Before the repeated hour, `02:45 - 03:00` is read as ending after it.
+        Some(None) if end == Some(FleetTime(next_start.0 + HOUR_MS)) => Ok(None),
+        Some(None) => Err("overlaps that of"),
+        Some(Some(..=MAX_INCLUSIVE_GAP_MS)) => {
+            Err("has an inclusive end; let it end at the start of")
+        }
+        Some(Some(_)) => Ok(end),
+    }
 }
 
 /// Returns the end of the last of `periods`, or `None` if that row only marks the end of the others.
@@ -124,8 +167,9 @@ fn find_file_end(periods: &[Period]) -> Result<Option<FleetTime>, &'static str> 
     let last = periods.last().expect("the caller has checked for a row");
     let mut lengths_ms =
         (periods.windows(2)).map(|pair| pair[1].step.starts_at.0 - pair[0].step.starts_at.0);
-    let common_ms =
-        (lengths_ms.next()).filter(|first_ms| lengths_ms.all(|length_ms| length_ms == *first_ms));
+    let common_ms = (lengths_ms.next()).filter(|first_ms| {
+        *first_ms <= HOUR_MS && lengths_ms.all(|length_ms| length_ms == *first_ms)
+    });
     // Two rows show no period of a list.
     let is_marker = last.step.power == Power::ZERO && (periods.len() <= 2 || common_ms.is_none());
     match (last.end, common_ms) {
@@ -133,7 +177,7 @@ fn find_file_end(periods: &[Period]) -> Result<Option<FleetTime>, &'static str> 
         _ if is_marker && periods.len() > 1 => Ok(None),
         (None, Some(length_ms)) => Ok(Some(FleetTime(last.step.starts_at.0 + length_ms))),
         (None, None) => Err(
-            "the rows are not evenly spaced, so the last one has no end; check for a missing row, or add a column end_time or a last row with 0",
+            "the rows are not evenly spaced by at most 1 h, so the last one has no end; check for a missing row, or add a column end_time or a last row with 0",
         ),
     }
 }
@@ -163,6 +207,7 @@ mod tests {
         Ok(steps
             .map_err(|error| error.to_string())?
             .into_iter()
+            .flatten()
             .map(convert_step)
             .collect())
     }
@@ -216,7 +261,7 @@ mod tests {
     }
 
     #[test]
-    fn time_between_periods_has_no_power_and_a_row_without_an_end_holds() {
+    fn period_ends_before_a_gap_and_a_row_without_an_end_holds() {
         for (rows, expected) in [
             (
                 "08:00 - 09:00,1\n2027-01-31 12:00 - 13:00,2",
@@ -242,11 +287,46 @@ mod tests {
     }
 
     #[test]
+    fn gap_between_periods_keeps_the_present_schedule() {
+        let insert_rows = |schedule: &mut Schedule, rows: &str| {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(file.path(), format!("start,end,power_kw\n{rows}")).unwrap();
+            let options = TimeOptions {
+                time_zone: Some(TimeZone::UTC),
+                date_order: None,
+            };
+            for steps in read_schedule_file(file.path(), Power::ZERO, &options).unwrap() {
+                schedule.insert_steps(&steps, FleetTime(0));
+            }
+        };
+        let mut schedule = Schedule::default();
+        insert_rows(&mut schedule, "2027-01-31 06:00,18:00,1");
+        insert_rows(
+            &mut schedule,
+            "2027-01-31 08:00,08:15,5\n2027-01-31 14:00,14:15,3",
+        );
+        let powers_kw = schedule.0.iter().map(|step| step.power.0 / 1_000);
+        assert_eq!(Vec::from_iter(powers_kw), [1, 5, 1, 3, 1, 0]);
+    }
+
+    #[test]
     fn doubtful_files_are_refused_with_their_cause() {
         for (columns, rows, expected) in [
             ("energy_mwh", "08:00,1", "is read as a power"),
             ("power_mw,power_kw", "08:00,1,1000", "could be the power"),
             ("power_mw", "08:00,1", "has no end"),
+            ("power_mw", "08:00,5\n2027-01-31 14:00,3", "has no end"),
+            ("mw,side", "08:00 - 09:00,1,Buy", "make the power negative"),
+            (
+                "mw",
+                "08:00 - 12:00,5\n2027-01-31 09:00 - 09:15,3",
+                "overlaps that of line 3",
+            ),
+            (
+                "mw",
+                "08:00 - 08:14,5\n2027-01-31 08:15 - 08:29,3",
+                "has an inclusive end",
+            ),
             (
                 "power_mw",
                 "08:00,1\n2027-01-31 08:15,2\n2027-01-31 08:45,3",

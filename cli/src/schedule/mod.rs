@@ -72,7 +72,14 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             times,
             operator,
         } => {
-            let steps = read_schedule_file(&file, ramp.unwrap_or_default(), &times)?;
+            let spans = read_schedule_file(&file, ramp.unwrap_or_default(), &times)?;
+            let steps = spans.concat();
+            if spans.len() > 1 {
+                eprintln!(
+                    "The rows cover {} separate spans. Between them, the present schedule stays",
+                    spans.len()
+                );
+            }
             if dry_run {
                 print_steps(&steps);
                 return Ok(ExitCode::SUCCESS);
@@ -81,7 +88,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             change_baseline(
                 &operator,
                 "schedule import",
-                BaselineEdit::InsertSteps(steps),
+                &Vec::from_iter(spans.into_iter().map(BaselineEdit::InsertSteps)),
                 |status, _| {
                     ensure!(
                         status.fleet_time_ms < end.0,
@@ -109,7 +116,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Command::Resume(operator) => change_baseline(
             &operator,
             "schedule resume",
-            BaselineEdit::Resume,
+            &[BaselineEdit::Resume],
             |status, order| {
                 ensure!(
                     status.stop.is_none(),
@@ -125,7 +132,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Command::Clear(operator) => change_baseline(
             &operator,
             "schedule clear",
-            BaselineEdit::ClearSchedule,
+            &[BaselineEdit::ClearSchedule],
             |_, _| Ok(()),
         ),
     }
@@ -135,7 +142,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 fn change_baseline(
     arguments: &OperatorArguments,
     command_name: &str,
-    edit: BaselineEdit,
+    edits: &[BaselineEdit],
     check_order: impl FnOnce(&Status, &BaselineOrder) -> Result<()>,
 ) -> Result<ExitCode> {
     let (operator, parameters) = arguments.create_operator()?;
@@ -154,7 +161,7 @@ fn change_baseline(
         client.fetch_baseline(index)?,
         &parameters.operator_keys,
         time,
-        &[edit],
+        edits,
     )?;
     check_order(&status, &order)?;
     if let Err((index, error)) = order.schedule.check_steps() {

@@ -1,12 +1,12 @@
 //! Replicates the operator's newest baseline order to every node, which stores it.
 //!
 //! A node sends its order to each neighbor when it changes, and in each new session. A fleet that has never had one sends
-//! nothing. See `journal/baseline-layers.md`.
+//! nothing. An order never expires, so a gateway takes a new one only with the votes of a gateway majority. See `journal/baseline-layers.md`.
 
 #[cfg(test)]
 mod tests;
 
-use crate::{Refusal, RefusalCode, StoredService, UnconfirmedOrder};
+use crate::{OrderId, Refusal, RefusalCode, StoredService, UnconfirmedOrder};
 use nexbridge_types::baseline::{BaselineOrder, HeldBaseline, RECOVERY_LEAD_RANGE_S};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{
@@ -21,6 +21,10 @@ use std::time::Duration;
 const FILE_VERSION: u8 = 1;
 /// How often a gateway asks whether its write has finished.
 const STORE_POLL_PERIOD: Duration = Duration::from_millis(20);
+/// Later votes do not count.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// It exceeds `PROPOSAL_TIMEOUT`, so only one edit of an order can have a majority.
+const VOTE_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 enum Message {
@@ -32,6 +36,20 @@ enum Message {
         floor: u64,
         stored_sequence: u64,
     },
+    /// Between gateways, as is its answer `Vote`.
+    Proposal {
+        id: OrderId,
+        replaced_sequence: u64,
+    },
+    Vote(OrderId),
+}
+
+/// An order that this gateway has admitted, and that no node holds on its account yet.
+struct Proposal {
+    id: OrderId,
+    order: Signed<BaselineOrder>,
+    voters: Vec<NodeId>,
+    deadline: Instant,
 }
 
 /// A node's file.
@@ -85,6 +103,9 @@ pub struct BaselineService {
     /// At a gateway, the highest sequence that any gateway has admitted. It outlasts that order's key.
     floor: u64,
     has_refused_order: bool,
+    /// The edits of the held order, and the one that this gateway votes for until the given time.
+    proposals: Vec<Proposal>,
+    vote: Option<(OrderId, Instant)>,
     /// The neighbors with a session, each with the `stored_sequence` that it has stated.
     peers: BTreeMap<NodeId, u64>,
     stored_sequence: u64,
@@ -106,6 +127,8 @@ impl BaselineService {
             order: None,
             floor: stored.floor,
             has_refused_order: false,
+            proposals: Vec::new(),
+            vote: None,
             peers: BTreeMap::new(),
             stored_sequence: 0,
             is_store_due: false,
@@ -132,8 +155,55 @@ impl BaselineService {
         }
     }
 
-    /// Adds an order that this gateway has admitted.
-    pub fn submit_order(&mut self, order: Signed<BaselineOrder>) {
+    /// Proposes an order that this gateway has admitted.
+    pub fn submit_order(&mut self, now: Instant, order: Signed<BaselineOrder>) -> OrderId {
+        let id = OrderId::from_order(&order.value);
+        let replaced_sequence = order.value.replaced_sequence;
+        if self.order.as_deref() == Some(&order) {
+            self.commit_order(order);
+            return id;
+        }
+        (self.proposals).retain(|other| other.id != id && now < other.deadline);
+        self.proposals.push(Proposal {
+            id,
+            order,
+            voters: Vec::new(),
+            deadline: now + PROPOSAL_TIMEOUT,
+        });
+        let message = Message::Proposal {
+            id,
+            replaced_sequence,
+        };
+        self.send_message(&message, |peer| peer.is_gateway());
+        if self.cast_vote(now, id, replaced_sequence) {
+            self.count_vote(now, self.id, id);
+        }
+        id
+    }
+
+    /// Returns whether this gateway votes for the order `id`.
+    fn cast_vote(&mut self, now: Instant, id: OrderId, replaced_sequence: u64) -> bool {
+        let is_granted = self.get_held().highest_sequence <= replaced_sequence
+            && (self.vote).is_none_or(|(voted_id, end)| voted_id == id || end <= now);
+        if is_granted {
+            self.vote = Some((id, now + VOTE_DURATION));
+        }
+        is_granted
+    }
+
+    fn count_vote(&mut self, now: Instant, voter: NodeId, id: OrderId) {
+        let mut proposals = self.proposals.iter_mut();
+        if let Some(proposal) = proposals.find(|other| other.id == id && now < other.deadline) {
+            proposal.voters.push(voter);
+            if GatewaySet::from_iter(proposal.voters.iter().copied()).is_majority_of(self.gateways)
+            {
+                let order = proposal.order.clone();
+                self.commit_order(order);
+            }
+        }
+    }
+
+    fn commit_order(&mut self, order: Signed<BaselineOrder>) {
         let sequence = order.value.sequence;
         if self.merge_order(order) {
             self.send_order(|_| true);
@@ -144,11 +214,15 @@ impl BaselineService {
         self.apply_change();
     }
 
-    /// Succeeds if this gateway and a gateway majority have stored the order with `sequence`.
-    pub fn check_delivery(&self, sequence: u64) -> Result<(), UnconfirmedOrder> {
+    /// Succeeds if this gateway and a gateway majority have stored the order `id`.
+    pub fn check_delivery(&self, id: OrderId) -> Result<(), UnconfirmedOrder> {
+        let sequence = self.get_sequence();
+        let held_id = (self.order.as_ref()).map(|order| OrderId::from_order(&order.value));
         let holders = (self.peers.iter()).filter(|(_, stored)| **stored == sequence);
         let holders = GatewaySet::from_iter(holders.map(|(id, _)| *id).chain([self.id]));
-        if self.get_sequence() != sequence {
+        if self.proposals.iter().any(|proposal| proposal.id == id) {
+            Err(UnconfirmedOrder::NoMajority)
+        } else if held_id != Some(id) {
             Err(UnconfirmedOrder::Superseded)
         } else if self.stored_sequence != sequence {
             Err(UnconfirmedOrder::NotStored)
@@ -179,6 +253,8 @@ impl BaselineService {
             return false;
         }
         self.order = Some(Arc::new(signed));
+        self.proposals.clear();
+        self.vote = None;
         true
     }
 
@@ -214,7 +290,7 @@ impl BaselineService {
         }
     }
 
-    fn handle_message(&mut self, sender: NodeId, message: Message) {
+    fn handle_message(&mut self, now: Instant, sender: NodeId, message: Message) {
         match message {
             Message::Order(order) => {
                 if self.merge_order(order) {
@@ -223,10 +299,11 @@ impl BaselineService {
                 }
             }
             Message::Request => self.send_order(|peer| peer == sender),
+            _ if !self.id.is_gateway() || !sender.is_gateway() => {}
             Message::Progress {
                 floor,
                 stored_sequence,
-            } if self.id.is_gateway() && sender.is_gateway() => {
+            } => {
                 self.peers.insert(sender, stored_sequence);
                 if floor > self.floor {
                     self.floor = floor;
@@ -234,7 +311,15 @@ impl BaselineService {
                     self.apply_change();
                 }
             }
-            Message::Progress { .. } => {}
+            Message::Proposal {
+                id,
+                replaced_sequence,
+            } => {
+                if self.cast_vote(now, id, replaced_sequence) {
+                    self.send_message(&Message::Vote(id), |peer| peer == sender);
+                }
+            }
+            Message::Vote(id) => self.count_vote(now, sender, id),
         }
     }
 
@@ -285,7 +370,7 @@ impl Service for BaselineService {
         Some(Channel::Baseline)
     }
 
-    fn handle_event(&mut self, _now: Instant, event: &ServiceEvent) {
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
         match event {
             &ServiceEvent::LinkUp {
                 peer: new_peer,
@@ -297,7 +382,7 @@ impl Service for BaselineService {
             }
             ServiceEvent::Message { peer, payload } => {
                 if let Ok(message) = postcard::from_bytes(payload) {
-                    self.handle_message(*peer, message);
+                    self.handle_message(now, *peer, message);
                 }
             }
             ServiceEvent::ManifestChanged(manifest) => {

@@ -12,6 +12,7 @@ struct Mesh {
     files: Vec<Option<Vec<u8>>>,
     links: Vec<(usize, usize)>,
     message_count: usize,
+    now: Instant,
 }
 
 fn get_id(index: usize) -> NodeId {
@@ -37,6 +38,7 @@ impl Mesh {
             files: vec![None; SITE + 1],
             links: Vec::new(),
             message_count: 0,
+            now: NOW,
             parameters,
         }
     }
@@ -65,7 +67,8 @@ impl Mesh {
             {
                 self.message_count += 1;
                 let peer = get_id(index);
-                self.nodes[recipient].handle_event(NOW, &ServiceEvent::Message { peer, payload });
+                self.nodes[recipient]
+                    .handle_event(self.now, &ServiceEvent::Message { peer, payload });
             }
         }
     }
@@ -96,10 +99,19 @@ impl Mesh {
         Signed::new(order, secret)
     }
 
-    fn submit_order(&mut self, index: usize, sequence: u64, secret: &SecretKey) {
+    /// The gateway needs no votes for it.
+    fn commit_order(&mut self, index: usize, sequence: u64, secret: &SecretKey) -> OrderId {
         let order = self.sign_order(sequence, secret);
-        self.nodes[index].submit_order(order);
+        let id = OrderId::from_order(&order.value);
+        self.nodes[index].commit_order(order);
         self.exchange_messages();
+        id
+    }
+
+    /// The order replaces the sequence 0. No message is delivered yet.
+    fn propose_order(&mut self, index: usize, sequence: u64, secret: &SecretKey) -> OrderId {
+        let order = self.sign_order(sequence, secret);
+        self.nodes[index].submit_order(self.now, order)
     }
 
     fn list_sequences(&self) -> Vec<u64> {
@@ -128,36 +140,74 @@ fn fleet_without_an_order_sends_nothing() {
 fn order_is_delivered_once_a_majority_has_stored_it_and_outlasts_the_gateways_disks() {
     let mut mesh = Mesh::new();
     mesh.connect_nodes(&[(0, 1), (0, SITE)]);
-    mesh.submit_order(0, 5, &OPERATOR_SECRET);
+    let id = mesh.propose_order(0, 5, &OPERATOR_SECRET);
+    mesh.exchange_messages();
     assert_eq!(
-        mesh.nodes[0].check_delivery(5),
+        mesh.nodes[0].check_delivery(id),
         Err(UnconfirmedOrder::NotStored)
     );
     mesh.store_file(0);
     assert_eq!(
-        mesh.nodes[0].check_delivery(5),
+        mesh.nodes[0].check_delivery(id),
         Err(UnconfirmedOrder::NoMajority)
     );
     mesh.store_file(1);
-    assert_eq!(mesh.nodes[0].check_delivery(5), Ok(()));
+    assert_eq!(mesh.nodes[0].check_delivery(id), Ok(()));
     mesh.store_file(SITE);
     (mesh.files[0], mesh.files[1]) = (None, None);
     (0..=SITE).for_each(|index| mesh.restart_node(index));
     mesh.connect_nodes(&[(0, SITE), (1, SITE), (SITE, 2)]);
     assert_eq!(mesh.list_sequences(), [5; 4]);
-    mesh.submit_order(2, 6, &OPERATOR_SECRET);
+    mesh.commit_order(2, 6, &OPERATOR_SECRET);
     assert_eq!(
-        mesh.nodes[1].check_delivery(5),
+        mesh.nodes[1].check_delivery(id),
         Err(UnconfirmedOrder::Superseded)
     );
 }
 
 #[test]
+fn only_one_of_two_concurrent_edits_takes_effect() {
+    for rival_sequence in [4, 5, 6] {
+        let mut mesh = Mesh::new();
+        mesh.connect_nodes(&[(0, 1), (0, 2), (1, 2), (2, SITE)]);
+        let id = mesh.propose_order(0, 5, &OPERATOR_SECRET);
+        let rival_id = mesh.propose_order(2, rival_sequence, &get_other_secret());
+        mesh.exchange_messages();
+        (0..SITE).for_each(|index| mesh.store_file(index));
+        for node in &mesh.nodes[..SITE] {
+            assert_eq!(node.check_delivery(id), Ok(()));
+            assert_eq!(
+                node.check_delivery(rival_id),
+                Err(UnconfirmedOrder::Superseded)
+            );
+        }
+    }
+}
+
+#[test]
+fn order_without_timely_votes_takes_no_effect_and_blocks_no_later_one() {
+    let mut mesh = Mesh::new();
+    mesh.connect_nodes(&[(0, 1), (0, 2), (1, 2), (2, SITE)]);
+    let id = mesh.propose_order(2, 6, &OPERATOR_SECRET);
+    mesh.now = NOW + PROPOSAL_TIMEOUT;
+    mesh.exchange_messages();
+    assert_eq!(mesh.list_sequences(), [0; 4]);
+    assert_eq!(
+        mesh.nodes[2].check_delivery(id),
+        Err(UnconfirmedOrder::NoMajority)
+    );
+    mesh.now += VOTE_DURATION;
+    mesh.propose_order(0, 5, &OPERATOR_SECRET);
+    mesh.exchange_messages();
+    assert_eq!(mesh.list_sequences(), [5; 4]);
+}
+
+#[test]
 fn removal_of_the_newest_key_revives_no_earlier_order_at_a_gateway() {
     let mut mesh = Mesh::new();
-    mesh.submit_order(2, 5, &OPERATOR_SECRET);
+    mesh.commit_order(2, 5, &OPERATOR_SECRET);
     mesh.connect_nodes(&[(0, 1), (0, SITE)]);
-    mesh.submit_order(0, 6, &get_other_secret());
+    mesh.commit_order(0, 6, &get_other_secret());
     mesh.parameters.operator_keys.pop();
     (mesh.nodes.iter_mut()).for_each(|node| node.apply_parameters(&mesh.parameters));
     mesh.store_file(1);
@@ -165,7 +215,7 @@ fn removal_of_the_newest_key_revives_no_earlier_order_at_a_gateway() {
     mesh.connect_nodes(&[(2, SITE), (1, 2)]);
     assert_eq!(mesh.list_sequences()[..SITE], [0; 3]);
     assert_eq!(mesh.nodes[2].get_held().highest_sequence, 6);
-    mesh.submit_order(2, 7, &OPERATOR_SECRET);
+    mesh.commit_order(2, 7, &OPERATOR_SECRET);
     assert_eq!(mesh.list_sequences(), [7; 4]);
 }
 
@@ -176,10 +226,10 @@ fn site_takes_only_what_a_current_key_has_signed() {
     outdated.operator_keys.pop();
     mesh.nodes[SITE].apply_parameters(&outdated);
     mesh.connect_nodes(&[(0, SITE)]);
-    mesh.submit_order(0, 5, &get_other_secret());
+    mesh.commit_order(0, 5, &get_other_secret());
     let mut altered = mesh.sign_order(6, &OPERATOR_SECRET);
     altered.value.release_rank = 1;
-    mesh.nodes[SITE].handle_message(get_id(0), Message::Order(altered));
+    mesh.nodes[SITE].handle_message(NOW, get_id(0), Message::Order(altered));
     assert_eq!(mesh.list_sequences()[SITE], 0);
     mesh.nodes[SITE].apply_parameters(&mesh.parameters);
     mesh.exchange_messages();

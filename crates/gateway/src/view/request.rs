@@ -192,7 +192,7 @@ enum Delivery {
     Setpoint(SetpointTimes),
     Order(AcceptedOrder),
     /// With its sequence.
-    Baseline(u64),
+    Baseline(OrderId),
 }
 
 /// The services of the gateway's node that replicate orders.
@@ -290,10 +290,8 @@ impl FleetView {
         let order = match command {
             Command::Setpoint { .. } => unreachable!("a setpoint is no order"),
             Command::Baseline(order) => {
-                let sequence = order.value.sequence;
                 context.check_baseline(&order.value, &baseline.get_held())?;
-                baseline.submit_order(order);
-                return Ok(Some(Delivery::Baseline(sequence)));
+                return Ok(Some(Delivery::Baseline(baseline.submit_order(now, order))));
             }
             Command::Anchor(order) => {
                 context.check_anchor(&order)?;
@@ -352,9 +350,7 @@ impl FleetView {
             Some(Delivery::Order(order)) => {
                 confirm_order(context.check_order_delivery(services.stops, order))
             }
-            Some(Delivery::Baseline(sequence)) => {
-                confirm_order(services.baseline.check_delivery(sequence))
-            }
+            Some(Delivery::Baseline(id)) => confirm_order(services.baseline.check_delivery(id)),
             Some(Delivery::Setpoint(times)) => {
                 let is_delivered = context.check_delivery(node, times, pending.accepted_at);
                 acknowledgement.holds_command = !is_late && is_delivered == Some(true);
