@@ -39,6 +39,7 @@ together gave a leaving site among 8 fast ones to 4.88 points, where the first a
   Near a fault it now allows a sum of past values of the layers.
 - Each gateway first checked by itself that an order edits the newest one. A reviewer sent an edit to a gateway that had just been cut off, and when the partition
   healed, its older steps replaced a delivered schedule. Of two concurrent imports, both could be delivered and one lost. An order now needs a majority's votes before any node holds it.
+- After a restart of the gateways, a feed of offsets outran the renewal of the operator's plain setpoint, and ended its hold. A gateway that starts now waits for that renewal.
 - The time between a file's periods was 0 W, so two intraday corrections erased the hours between them.
 - My first simulated day left the charge target by 6.8 points. Its 11 unequal sites count as fewer than 10, so the figure had steps of 4 points.
 

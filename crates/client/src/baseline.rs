@@ -39,8 +39,9 @@ pub fn edit_baseline(
     }
     let mut order = previous.map(|signed| signed.value).unwrap_or_default();
     order.replaced_sequence = response.highest_sequence;
-    // A stop suspends only what was running or due.
-    if order.has_ended(time) {
+    // A stop suspends only what was running or due. The steps go, because `fleet set-time` could make them due again.
+    if order.has_ended(time) && order.release_rank != response.release_rank {
+        order.schedule = Schedule::default();
         order.release_rank = response.release_rank;
     }
     for edit in edits {
@@ -104,6 +105,7 @@ mod tests {
                 (order.release_rank, order.replaced_sequence),
                 (expected_rank, 5)
             );
+            assert_eq!(order.schedule.0.is_empty(), end_ms == TIME.0);
         }
     }
 

@@ -17,6 +17,8 @@ use std::time::Duration;
 
 /// A rank may pass a concurrent one, and its ticket may be that of another gateway.
 const MAX_LEAD_MS: u64 = CONCURRENCY_WINDOW_MS + 100;
+/// It covers a gateway's start and two of a hold's renewals.
+const RENEWAL_GRACE_PERIOD: Duration = Duration::from_secs(8);
 
 /// A request that a gateway has taken, and whose delivery is open.
 #[derive(Clone, Copy)]
@@ -121,9 +123,21 @@ impl SubmissionContext<'_> {
             if setpoint.is_offset && node.is_overridden(self.now) {
                 let message = SetpointError::Overridden.to_string();
                 return Err(Refusal::new(RefusalCode::Overridden, message));
+            } else if setpoint.is_offset && self.awaits_renewal() {
+                let message =
+                    "this gateway has just started, and a plain setpoint may still be held";
+                return Err(Refusal::new(RefusalCode::Unavailable, message));
             }
         }
         Ok(times)
+    }
+
+    /// Whether the newest setpoint from before this gateway's start may be a plain one, whose client has yet to renew it.
+    fn awaits_renewal(&self) -> bool {
+        let is_offset = self.newest.is_some_and(|newest| {
+            newest.setpoint.value.is_offset && newest.times.rank >= self.setpoint_rank
+        });
+        self.now - self.started_at < RENEWAL_GRACE_PERIOD && self.setpoint_rank > 0 && !is_offset
     }
 
     /// The gateway stores a rank after forwarding it. It covers a crash in between by taking nothing from before its start.

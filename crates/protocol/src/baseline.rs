@@ -23,6 +23,8 @@ pub struct Recovery {
     #[serde(with = "postcard::fixint::le")]
     pub next_power_w: i64,
     pub next_at: MeshTime,
+    /// The `stored_permille` of the target that both powers serve.
+    pub target_permille: u16,
 }
 
 impl Recovery {
@@ -209,7 +211,7 @@ impl Baseline {
     }
 }
 
-/// An announced value stays, as far as `target` allows it. Once it has started, the next one follows from `mean`.
+/// An announced value stays, unless `target` has another level, or does not allow it. Once it has started, the next one follows from `mean`.
 fn advance_recovery(
     previous: Option<Recovery>,
     target: ChargeTarget,
@@ -217,13 +219,16 @@ fn advance_recovery(
     mean: Option<RoundedMean>,
 ) -> Option<Recovery> {
     let (lead_ms, max_w) = (u64::from(target.lead_s) * 1_000, target.max_power.0);
+    let previous = previous.filter(|previous| previous.target_permille == target.stored_permille);
     let previous = previous.map(|previous| Recovery {
         power_w: previous.power_w.clamp(-max_w, max_w),
         next_power_w: previous.next_power_w.clamp(-max_w, max_w),
         ..previous
     });
     let power = previous.map_or(Power::ZERO, |previous| previous.get_power(stated.time));
-    let is_due = previous.is_none_or(|previous| previous.next_at <= stated.time);
+    // A later time is that of a longer lead.
+    let pending_range_ms = stated.time.0 + 1..=stated.time.0 + 2 * lead_ms;
+    let is_due = previous.is_none_or(|previous| !pending_range_ms.contains(&previous.next_at.0));
     let Some(mean) = mean.filter(|_| is_due) else {
         return previous;
     };
@@ -237,5 +242,6 @@ fn advance_recovery(
             .compute_recovery_power(target, power, Duration::from_millis(delay_ms))
             .0,
         next_at: MeshTime(stated.time.0 + delay_ms),
+        target_permille: target.stored_permille,
     })
 }

@@ -67,7 +67,9 @@ impl FleetView {
             order.and_then(|order| order.schedule.find_next_step(self.get_fleet_time(now)));
         let target = order.and_then(|order| order.charge_target);
         let capacity = (self.round.as_ref()).map(|round| round.report.in_service_capacity);
-        let next_recovery = self.get_baseline_power().and(self.baseline.next_recovery);
+        let next_recovery = target
+            .and(self.get_baseline_power())
+            .and(self.baseline.next_recovery);
         (held.highest_sequence > 0).then(|| BaselineSummary {
             state: order.map_or(BaselineState::Lost, |order| {
                 self.find_baseline_state(now, order)
