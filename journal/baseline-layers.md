@@ -46,5 +46,8 @@ together gave a leaving site among 8 fast ones to 4.88 points, where the first a
 ## Result
 
 - The command campaign, in which half of the seeds have offsets and schedules, passed seeds 0 to 99.
-- In the simulated day above, P1 to P4 held, and the last announced step was reached 0.16 s before its time.
+- `--schedule` failed 2 of seeds 0 to 79, which are a [known issue](../docs/known-issues.md). 22 broke the bound on a fault's cost, about as many as without a schedule.
+- A simulated week stayed within 3.81 points of a target of 50%. P1 to P4 held, and the last announced step was reached 0.16 s before its time.
+  It had 11 equal sites of 2 MWh, one gateway, epochs of 1 s, RegD at 0.1C, a quarter-hour schedule of up to 0.06C, and a recovery of up to 0.1C with a lead of 300 s.
+  I chose the equal sites and the amplitude after the first day and a model of the mean alone. That model exceeds 5 points from about 0.15C at this lead.
 - `variants` made 126 copies of a schedule file. The import read 98 as expected, rejected 28 with a cause, and misread none.

@@ -122,6 +122,13 @@ pub fn read_schedule_file(
     let mut span_start = 0;
     for (index, Period { step, end }) in periods.iter().enumerate() {
         let gap_start = match periods.get(index + 1) {
+            // Before the repeated hour, `02:45 - 03:00` is read as ending where its repetition does.
+            Some(next)
+                if *end == Some(FleetTime(next.step.starts_at.0 + HOUR_MS))
+                    && periods[index + 1..].iter().any(|later| later.end == *end) =>
+            {
+                None
+            }
             Some(next) => find_gap_start(*end, next.step.starts_at).map_err(|reason| {
                 let message = format!("the period {reason} line {}", lines[index + 1]);
                 FileError::new(path, message).at_line(lines[index])
@@ -152,8 +159,6 @@ fn find_gap_start(
 ) -> Result<Option<FleetTime>, &'static str> {
     match end.map(|end| next_start.0.checked_sub(end.0)) {
         None | Some(Some(0)) => Ok(None),
-        // Before the repeated hour, `02:45 - 03:00` is read as ending after it.
-        Some(None) if end == Some(FleetTime(next_start.0 + HOUR_MS)) => Ok(None),
         Some(None) => Err("overlaps that of"),
         Some(Some(..=MAX_INCLUSIVE_GAP_MS)) => {
             Err("has an inclusive end; let it end at the start of")
@@ -319,7 +324,7 @@ mod tests {
             ("mw,side", "08:00 - 09:00,1,Buy", "make the power negative"),
             (
                 "mw",
-                "08:00 - 12:00,5\n2027-01-31 09:00 - 09:15,3",
+                "08:00 - 10:00,5\n2027-01-31 09:00 - 09:15,3",
                 "overlaps that of line 3",
             ),
             (

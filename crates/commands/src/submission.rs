@@ -123,7 +123,7 @@ impl SubmissionContext<'_> {
             if setpoint.is_offset && node.is_overridden(self.now) {
                 let message = SetpointError::Overridden.to_string();
                 return Err(Refusal::new(RefusalCode::Overridden, message));
-            } else if setpoint.is_offset && self.awaits_renewal() {
+            } else if setpoint.is_offset && self.awaits_renewal(time) {
                 let message =
                     "this gateway has just started, and a plain setpoint may still be held";
                 return Err(Refusal::new(RefusalCode::Unavailable, message));
@@ -132,12 +132,15 @@ impl SubmissionContext<'_> {
         Ok(times)
     }
 
-    /// Whether the newest setpoint from before this gateway's start may be a plain one, whose client has yet to renew it.
-    fn awaits_renewal(&self) -> bool {
+    /// Whether the newest setpoint from before this gateway's start, or from before a blackout, may be a plain one, whose client has yet to renew it.
+    fn awaits_renewal(&self, time: MeshTime) -> bool {
         let is_offset = self.newest.is_some_and(|newest| {
             newest.setpoint.value.is_offset && newest.times.rank >= self.setpoint_rank
         });
-        self.now - self.started_at < RENEWAL_GRACE_PERIOD && self.setpoint_rank > 0 && !is_offset
+        let era_age = Duration::from_millis(time.0 - MeshTime::from_era(time.get_era()).0);
+        era_age.min(self.now - self.started_at) < RENEWAL_GRACE_PERIOD
+            && self.setpoint_rank > 0
+            && !is_offset
     }
 
     /// The gateway stores a rank after forwarding it. It covers a crash in between by taking nothing from before its start.

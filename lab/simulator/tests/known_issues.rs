@@ -369,6 +369,12 @@ fn capped_island_cancels_the_offsets_of_its_inverters() {
     assert_rule_holds_in_campaign(Campaign::Limits, &[92_000_867], "islands_idle");
 }
 
+#[test]
+#[should_panic(expected = "truthful_status")]
+fn offset_follows_a_restart_of_the_gateway_at_once() {
+    assert_rule_holds_in_campaign(Campaign::Schedule, &[46, 54], "truthful_status");
+}
+
 /// Every site loses its disk while its new meter reads zero.
 #[test]
 fn return_of_a_zero_register_after_a_lost_disk_is_not_overruled() {
