@@ -142,6 +142,8 @@ pub struct DeviceDescription {
     watchdog_s: Option<u16>,
     /// When the watchdog expires, the device returns to its own control instead of 0 W.
     pub(crate) resumes_own_control: bool,
+    #[serde(rename = "dc_source")]
+    pub(crate) has_dc_source: bool,
     min_write_interval_ms: u16,
     min_request_interval_ms: u16,
     max_read_count: Option<u16>,
@@ -271,6 +273,12 @@ impl DeviceDescription {
             (self.power.iter_mut()).for_each(|point| point.factor = -point.factor);
             self.is_power_negated ^= true;
         }
+        self
+    }
+
+    #[must_use]
+    pub fn with_dc_source(mut self, has_dc_source: bool) -> Self {
+        self.has_dc_source |= has_dc_source;
         self
     }
 

@@ -160,6 +160,11 @@ impl RegisterMap {
         is_due
     }
 
+    /// Whether the device has SunSpec model 160, which describes solar inputs.
+    pub fn has_solar_inputs(&self) -> bool {
+        self.models.iter().any(|model| model.id == 160)
+    }
+
     /// The first instance of a repeated model is used.
     pub fn find_address(&self, point: &Point) -> Result<u16, DeviceError> {
         let Some(id) = point.model else {

@@ -25,6 +25,8 @@ pub enum SiteState {
     Drained,
     /// Drained, but no reading has shown the battery idle.
     UnmeteredDrained,
+    /// A neighbor's report of a site whose battery was out of service without a watchdog, as under local control.
+    OfflineUncontrolled,
 }
 
 impl SiteState {
@@ -32,14 +34,21 @@ impl SiteState {
     pub fn is_reachable(self) -> bool {
         !matches!(
             self,
-            Self::Offline | Self::OfflineDraining | Self::OfflineDrained
+            Self::Offline
+                | Self::OfflineDraining
+                | Self::OfflineDrained
+                | Self::OfflineUncontrolled
         )
     }
 
     pub fn may_deliver_unmetered_power(self) -> bool {
         matches!(
             self,
-            Self::Offline | Self::OfflineDraining | Self::Unmetered | Self::UnmeteredDrained
+            Self::Offline
+                | Self::OfflineDraining
+                | Self::OfflineUncontrolled
+                | Self::Unmetered
+                | Self::UnmeteredDrained
         )
     }
 }

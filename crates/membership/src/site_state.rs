@@ -17,6 +17,8 @@ pub(super) struct SiteStateTracker {
     has_reading: bool,
     /// Whether the battery was idle at its newest reading, and has not been dispatched since.
     is_idle: bool,
+    /// Whether the battery is out of service without a watchdog.
+    is_uncontrolled: bool,
     drain_started_at: Option<Instant>,
     service_changed_at: Option<Instant>,
 }
@@ -28,7 +30,19 @@ impl SiteStateTracker {
         if self.is_in_service != report.is_in_service || self.service_changed_at.is_none() {
             (self.is_in_service, self.service_changed_at) = (report.is_in_service, Some(now));
         }
+        self.is_drain_recent(now)
+    }
+
+    fn is_drain_recent(&self, now: Instant) -> bool {
         (self.drain_started_at).is_some_and(|start| now - start < DRAIN_NOTICE_DURATION)
+    }
+
+    /// Returns whether the neighbors are due a notice. The loss of a watchdog changes no round's totals, so the
+    /// gateways may not learn of it before the site stops.
+    pub fn update_watchdog(&mut self, now: Instant, lacks_watchdog: bool) -> bool {
+        let is_uncontrolled = lacks_watchdog && !self.is_in_service;
+        std::mem::replace(&mut self.is_uncontrolled, is_uncontrolled) != is_uncontrolled
+            && !self.is_drain_recent(now)
     }
 
     pub fn handle_poll(&mut self, has_reading: bool) {
@@ -67,8 +81,9 @@ impl SiteStateTracker {
 
     pub fn get_offline_state(&self) -> SiteState {
         match self.drain_started_at {
-            None => SiteState::Offline,
             Some(_) if self.is_idle => SiteState::OfflineDrained,
+            _ if self.is_uncontrolled => SiteState::OfflineUncontrolled,
+            None => SiteState::Offline,
             Some(_) => SiteState::OfflineDraining,
         }
     }

@@ -23,6 +23,7 @@ struct SimulatedNode {
     /// Links work between nodes on the same side. `None` for a dead node.
     side: Option<u8>,
     sent_byte_count: usize,
+    is_in_service: bool,
 }
 
 struct Mesh {
@@ -63,6 +64,7 @@ impl Mesh {
                     peers: BTreeSet::new(),
                     side: Some(0),
                     sent_byte_count: 0,
+                    is_in_service: true,
                 },
             );
             match id.get_gateway_index().map(u32::from) {
@@ -160,7 +162,7 @@ impl Mesh {
                 .map_or(0, |index| self.find_component_sites(index).len());
             let report = RoundReport {
                 fleet_time: Some(FleetTime(self.now.0 / 1000)),
-                is_in_service: true,
+                is_in_service: self.nodes[&id].is_in_service,
                 site_count: site_count as u32,
                 reachable_capacity: Energy(site_count as i64),
                 ..RoundReport::default()
@@ -372,6 +374,34 @@ fn neighbors_report_when_a_site_went_offline_and_whether_its_drain_had_finished(
             (SiteState::Offline, 2)
         ]
     );
+}
+
+#[test]
+fn neighbors_report_a_battery_that_lost_its_watchdog_just_before_its_site_stopped() {
+    let mut mesh = Mesh::new(100, 2);
+    let ids = [50, 60, 70].map(NodeId);
+    let handles = ids.map(|id| mesh.nodes[&id].service.get_state_handle());
+    let timeout = Some(Duration::from_secs(2));
+    for (id, handle) in ids.iter().zip(&handles) {
+        handle.set_watchdog_timeout(timeout);
+        mesh.deliver_event(*id, ServiceEvent::Battery(Some(Default::default())));
+        mesh.nodes.get_mut(id).unwrap().is_in_service = false;
+    }
+    mesh.advance_time(10_000);
+    handles[0].set_watchdog_timeout(None);
+    handles[1].set_watchdog_timeout(None);
+    mesh.advance_time(500);
+    handles[1].set_watchdog_timeout(timeout);
+    mesh.advance_time(1_000);
+    ids.iter().for_each(|id| mesh.set_side(*id, None));
+    mesh.wait_for_correct_lists(10_000);
+    let list = mesh.get_lists(0).pop().unwrap();
+    let expected = [
+        SiteState::OfflineUncontrolled,
+        SiteState::Offline,
+        SiteState::Offline,
+    ];
+    assert_eq!(ids.map(|id| list[&id]), expected);
 }
 
 #[test]

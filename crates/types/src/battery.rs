@@ -146,6 +146,8 @@ pub struct BatteryReading {
     pub is_operating: bool,
     /// Whether local control is the only reason against `is_operating`, so that the inverter still runs.
     pub is_under_local_control: bool,
+    /// Whether a source on the DC side, such as solar power, can raise the charge level without passing the meter.
+    pub has_dc_source: bool,
     /// The step of the two energy registers.
     pub energy_step: Energy,
     pub meter_id: MeterId,
@@ -189,6 +191,7 @@ impl Default for BatteryReading {
             charged_energy: Energy::ZERO,
             is_operating: true,
             is_under_local_control: false,
+            has_dc_source: false,
             energy_step: Energy(1),
             is_power_negated: false,
             is_setpoint_negated: false,

@@ -60,6 +60,8 @@ impl Claim {
             && details.has_read_battery
         {
             self.set_watchdog_timeout(details.watchdog_timeout_s);
+        } else if state == SiteState::OfflineUncontrolled {
+            self.set_watchdog_timeout(None);
         }
         let is_absent =
             state == SiteState::Drained || !state.is_reachable() && !self.is_uncontrolled;

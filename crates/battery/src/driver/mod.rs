@@ -262,6 +262,7 @@ impl BatteryDriver {
         let meter_id = identify_meter(meter_map, meter_description);
         let is_power_negated = meter_description.is_power_negated;
         let is_under_local_control = is_under_local_control(map, description);
+        let has_dc_source = description.has_dc_source || map.has_solar_inputs();
         let mut ratings = Ratings::decode(map, description);
         (self.range_limit).handle_sample(now, sample.power, sample.power_range);
         let exceeded_power_range = self.range_limit.limit_ratings(now, &mut ratings);
@@ -295,6 +296,7 @@ impl BatteryDriver {
             is_power_negated,
             is_setpoint_negated: description.is_setpoint_negated(),
             is_under_local_control,
+            has_dc_source,
             max_charge: self.status.ratings.max_charge,
             max_discharge: self.status.ratings.max_discharge,
             capacity: self.status.ratings.capacity,

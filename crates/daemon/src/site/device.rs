@@ -38,6 +38,9 @@ pub struct DeviceArguments {
     /// Read the charge register as discharged energy and vice versa, from the meter or else from the battery
     #[arg(long)]
     exchange_energy_registers: bool,
+    /// The battery also charges on its DC side, as from solar power, so a rising charge level shows no wrong sign
+    #[arg(long)]
+    dc_source: bool,
 }
 
 impl DeviceArguments {
@@ -54,6 +57,7 @@ impl DeviceArguments {
             unit_id: self.battery_unit,
             description: (description.with_setpoint_sign(self.battery_sign))
                 .with_power_sign(self.meter_sign)
+                .with_dc_source(self.dc_source)
                 .with_exchanged_energy(self.exchange_energy_registers),
         };
         let build_meter = |address: &str| -> Result<_> {

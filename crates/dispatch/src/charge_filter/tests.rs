@@ -249,6 +249,21 @@ fn known_issue_unmetered_charging_from_the_start() {
 }
 
 #[test]
+fn declared_dc_source_never_latches_a_new_site() {
+    let mut bench = Bench::new(0.9, f64::round);
+    bench.reading.has_dc_source = true;
+    let latched_s = count_latched_seconds(&mut bench, 1_000, RATING_W / 2.0, 0.1);
+    assert_eq!(latched_s, 0);
+}
+
+#[test]
+fn two_wrong_signs_latch_a_charge_despite_a_declared_dc_source() {
+    let mut bench = Bench::new(0.9, |level| 100.0 - level);
+    bench.reading.has_dc_source = true;
+    assert!(count_latched_seconds(&mut bench, 140, -RATING_W / 2.0, 0.0) > 0);
+}
+
+#[test]
 fn unmetered_charging_after_a_restart_latches_only_with_another_wiring() {
     for is_wiring_changed in [false, true] {
         let mut bench = Bench::new(0.9, f64::round);

@@ -2,7 +2,7 @@
 //!
 //! If the setpoint and the power both have the wrong sign, they agree with each other, and only the level shows that
 //! the battery runs against the command. Charging that bypasses the meter, such as DC-coupled solar power, gives the
-//! same readings during a discharge, but also raises the level at 0 W.
+//! same readings during a discharge, but also raises the level at 0 W. A device or its owner can declare it.
 
 use nexbridge_types::battery::Wiring;
 use nexbridge_types::inverter::InverterProfile;
@@ -123,7 +123,7 @@ impl DirectionMonitor {
         if rise_percent.abs() < MIN_WINDOW_PERCENT {
             return false;
         }
-        if self.has_unmetered_charging && rise_percent > 0.0 {
+        if (self.has_unmetered_charging || reading.has_dc_source) && rise_percent > 0.0 {
             self.window = Some(new_window);
             return false;
         }

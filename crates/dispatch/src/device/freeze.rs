@@ -62,6 +62,11 @@ pub(super) enum PowerValidity {
 #[derive(Default)]
 pub(super) struct FreezeDetector {
     run: Option<Run>,
+    /// The start of the readings in which a power that the setpoint explained, the energy and the level are all constant.
+    stalled_since: Option<Instant>,
+    is_stall_confirmed: bool,
+    /// Whether the power alone has changed after a confirmed stall, so that the stall was not the power's.
+    is_power_independent: bool,
     previous: Option<BatteryReading>,
     has_power_changed: bool,
     energy: Resolution,
@@ -71,6 +76,11 @@ pub(super) struct FreezeDetector {
 
 fn compute_net_wh(reading: &BatteryReading) -> f64 {
     reading.discharged_energy.0 as f64 - reading.charged_energy.0 as f64
+}
+
+/// Returns the least energy that confirms the power of `reading` over `duration`.
+fn compute_expected_wh(reading: &BatteryReading, duration: Duration) -> f64 {
+    MIN_SHARE * (reading.power.0 as f64).abs() * duration.as_secs_f64() / 3_600.0
 }
 
 impl FreezeDetector {
@@ -107,7 +117,41 @@ impl FreezeDetector {
             first: reading,
             predates_stop,
         });
-        self.validity = self.assess_run(run, now - run.started_at, &reading, capacity);
+        let has_accumulated = previous.is_some_and(|previous| {
+            compute_net_wh(&previous) != compute_net_wh(&reading)
+                || previous.charge.get_percent() != reading.charge.get_percent()
+        });
+        self.is_power_independent |= self.is_stall_confirmed && has_changed && !has_accumulated;
+        // A site that leaves service writes 0 W, which does not explain the frozen power.
+        let is_following = is_explained && reading.is_operating && !is_idle;
+        if has_changed || has_accumulated || !is_following && !self.is_stall_confirmed {
+            self.stalled_since = None;
+        }
+        let stall_duration = now - *self.stalled_since.get_or_insert(now);
+        self.is_stall_confirmed = self.is_stall_too_long(stall_duration, &reading, capacity);
+        self.validity = if self.is_stall_confirmed {
+            PowerValidity::Frozen
+        } else {
+            self.assess_run(run, now - run.started_at, &reading, capacity)
+        };
+    }
+
+    /// Whether both the energy and the level should have moved. One alone leaves a battery that follows its setpoint in service.
+    fn is_stall_too_long(
+        &self,
+        duration: Duration,
+        reading: &BatteryReading,
+        capacity: Energy,
+    ) -> bool {
+        let expected_wh = compute_expected_wh(reading, duration);
+        let expected_percent = 100.0 * expected_wh / capacity.0.max(1) as f64;
+        duration >= MIN_FREEZE_DURATION
+            && !self.is_power_independent
+            && reading.meter_id.source != MeterSource::Integrator
+            && self.energy.covers_duration(duration)
+            && (reading.energy_step.0 as f64) < expected_wh
+            && self.charge.covers_duration(duration)
+            && (self.charge.step).is_some_and(|step| step < expected_percent)
     }
 
     fn assess_run(
@@ -117,8 +161,7 @@ impl FreezeDetector {
         reading: &BatteryReading,
         capacity: Energy,
     ) -> PowerValidity {
-        let expected_wh =
-            MIN_SHARE * (reading.power.0 as f64).abs() * duration.as_secs_f64() / 3_600.0;
+        let expected_wh = compute_expected_wh(reading, duration);
         let expected_percent = 100.0 * expected_wh / capacity.0.max(1) as f64;
         let net_wh = compute_net_wh(reading) - compute_net_wh(&run.first);
         let moved_wh = net_wh.abs();

@@ -285,6 +285,11 @@ impl Roster {
             *counts.entry(details.version).or_default() += 1;
             max_period_ds = details.refresh_period_ds.max(max_period_ds);
         }
+        for (id, site) in sites {
+            if site.state == SiteState::OfflineUncontrolled {
+                self.version += u64::from(self.watchdog_timeouts.insert(id.0, None) != Some(None));
+            }
+        }
         self.max_refresh_period = Some(Duration::from_millis(100 * u64::from(max_period_ds)));
         let versions = counts
             .into_iter()
@@ -311,7 +316,7 @@ fn classify_site(
         Some(SiteState::OfflineDraining | SiteState::OfflineDrained) => {
             Some((false, OutageCause::Maintenance))
         }
-        None => Some((
+        None | Some(SiteState::OfflineUncontrolled) => Some((
             false,
             previous.map_or(OutageCause::Fault, |outage| outage.cause),
         )),

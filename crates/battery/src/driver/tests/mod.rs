@@ -143,6 +143,15 @@ fn models_after_a_failed_header_read_are_found() {
 }
 
 #[test]
+fn solar_inputs_are_a_dc_source() {
+    for (model_id, expected) in [(715, false), (160, true)] {
+        let mut bench = build_bench(DEFAULT_BATTERY_DEVICE, false);
+        (bench.battery).set_registers(get_model_address(715), &[model_id]);
+        assert_eq!(bench.collect_readings(8)[0].has_dc_source, expected);
+    }
+}
+
+#[test]
 fn models_that_appear_after_a_boot_are_found() {
     let mut bench = build_bench(DEFAULT_BATTERY_DEVICE, false);
     for (id, has_readings) in [(0xffff, false), (713, true)] {

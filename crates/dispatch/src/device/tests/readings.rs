@@ -37,6 +37,50 @@ fn frozen_meter_counts_as_no_reading_until_it_recovers() {
     assert!(bench.measure_response(30.0, 0.5, 0.005) < 10.0);
 }
 
+fn freeze_energy_and_charge(reading: &mut BatteryReading) {
+    (reading.discharged_energy, reading.charged_energy) = (Energy(2_000), Energy::ZERO);
+    reading.charge = OffsetCharge::from_percent(49.0);
+}
+
+#[test]
+fn frozen_device_leaves_service_under_a_constant_command() {
+    let mut bench = build_ideal_bench();
+    bench.set_share(0.8);
+    bench.run(10.0);
+    bench.alter_reading = |reading| {
+        freeze_energy_and_charge(reading);
+        reading.power = Power(800_000);
+    };
+    let time_s = bench.measure_time_until(120.0, |bench| bench.device.is_power_stale());
+    assert!(time_s < 7.0, "{time_s} s");
+    bench.alter_reading = |_| {};
+    assert!(bench.measure_response(30.0, 0.8, 0.005) < 10.0);
+}
+
+#[test]
+fn stalled_energy_alone_keeps_a_constant_power_in_service() {
+    let mut bench = Bench::new(build_parameters(Inverter::IDEAL, 1), None);
+    bench.alter_reading = round_charge;
+    bench.set_share(0.8);
+    bench.run(200.0);
+    bench.alter_reading = |reading| {
+        round_charge(reading);
+        reading.discharged_energy = Energy(2_000);
+    };
+    let time_s = bench.measure_time_until(400.0, |bench| bench.get_condition() == IN_SERVICE);
+    assert_eq!(time_s, 0.0);
+}
+
+#[test]
+fn current_power_beside_stalled_energy_and_charge_leaves_service_only_once() {
+    let mut bench = build_ideal_bench();
+    bench.set_share(0.8);
+    bench.run(10.0);
+    bench.alter_reading = freeze_energy_and_charge;
+    let time_s = bench.measure_time_until(60.0, |bench| bench.get_condition() == IN_SERVICE);
+    assert!(time_s < 12.0, "{time_s} s");
+}
+
 #[test]
 fn rounding_to_a_coarse_setpoint_step_is_no_fault() {
     let mut bench = build_ideal_bench();

@@ -89,6 +89,21 @@ fn battery_without_readings_is_uncontrolled_until_its_watchdog_expires() {
 }
 
 #[test]
+fn battery_that_lost_its_watchdog_just_before_its_site_stopped_stays_uncontrolled() {
+    let mut view = start_view();
+    deliver_census(&mut view, 0, OutOfService, 0);
+    deliver_census(&mut view, 10, OfflineUncontrolled, 0);
+    let status = deliver_census(&mut view, 600, Offline, 0);
+    assert_eq!(status.uncontrolled_w, Some(get_rating_w()));
+    deliver_census(&mut view, 610, InService, 0);
+    deliver_census(&mut view, 620, Offline, 0);
+    assert_eq!(
+        deliver_round(&mut view, 700, Offline).uncontrolled_w,
+        Some(0)
+    );
+}
+
+#[test]
 fn capacity_that_leaves_service_is_reported_before_its_site_is_listed() {
     let mut view = start_view();
     assert_eq!(deliver_census(&mut view, 0, InService, 0).alarms, []);
