@@ -82,6 +82,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Signing and recovery](settlement-signing-and-recovery.md)
 - [Third copies while the holder is down](settlement-third-copies.md)
 - [Records that are lost with every copy](settlement-lost-records.md)
+- [Adjustments instead of waits and guesses](adjustments.md)
 - [Discontinuous energy registers](settlement-meter.md)
 - [Energy that no register holds](settlement-meter-gaps.md)
 - [The charge level counts unobserved rollovers](unobserved-rollovers.md)

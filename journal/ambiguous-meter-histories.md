@@ -1,5 +1,7 @@
 # Meter histories that no reading distinguishes
 
+[Adjustments](adjustments.md) have since replaced the waits and the votes that this describes.
+
 Each row has two histories with the same readings and different true energies, so no rule bills both exactly. The site bills one of them and marks the interval as an estimate.
 Found by model fixers, in review. The marks of the first, sixth and seventh row were missing.
 

@@ -1,5 +1,7 @@
 # Energy that no register holds
 
+[Adjustments](adjustments.md) have since replaced the waits and the votes that this describes.
+
 ## Problem
 
 Eight of 10,000 campaign seeds lost 0.5 to 4.8 kWh of metered energy at one site. A reset destroys what

@@ -1,5 +1,7 @@
 # Discontinuous energy registers
 
+[Adjustments](adjustments.md) have since replaced the waits and the votes that this describes.
+
 ## Problem
 
 A register may read zero or garbage, be reset, roll over, step back or be replaced, also while its site is

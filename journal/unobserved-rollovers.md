@@ -1,5 +1,7 @@
 # The charge level counts unobserved rollovers
 
+[Adjustments](adjustments.md) have since replaced the waits and the votes that this describes.
+
 ## Problem
 
 Five of 15,500 settlement seeds (913554, 915019, 915603, 916749, 921479) broke the invariant that no metered energy is lost or

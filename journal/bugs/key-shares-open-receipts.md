@@ -39,3 +39,12 @@ A model tester found that a backup of 0.2.0 does not open the receipts after it 
 
 A backup from before a rekey cannot open later receipts either: the rekey may follow a disclosure, and whoever stole the old key knows all secrets of that backup.
 `backup_from_before_a_rekey_opens_later_receipts` and `owner_without_any_secret_opens_earlier_receipts` are expected to fail.
+
+## Shares that tolerate one lost neighbor
+
+A site that loses its key and its only disk needs every neighbor's share. If 0.5% of the sites are absent, one of six neighbors is absent 3% of the time,
+and the site waits for it. If that neighbor has lost its disk too, the bill loses the unacknowledged energy.
+
+The commit "Experiment with key shares that tolerate one lost neighbor" uses Shamir shares with a threshold of all but one. The site then regained its checkpoint after a
+neighbor's loss of disk. But all neighbors but one could open its readings, which today takes all of them, so `only_all_shares_of_several_peers_give_the_key` failed.
+That would weaken the privacy of every site at all times for a rare double loss, which `site adjust` can now repair. It was removed.

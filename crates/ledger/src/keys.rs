@@ -127,6 +127,13 @@ impl FleetKeys {
         })
     }
 
+    /// Returns the energy up to which an approved adjustment may raise one interval of `site`.
+    pub(crate) fn compute_max_interval_wh(&self, site: NodeId) -> i64 {
+        self.nameplates.get(&site).map_or(0, |nameplate| {
+            Adjustment::compute_max_energy_wh(&(0..1), self.schedule, Limits::new(nameplate))
+        })
+    }
+
     pub fn get_keys(&self, id: NodeId) -> &[SignerKey] {
         self.keys.get(&id).map_or(&[], Vec::as_slice)
     }

@@ -241,7 +241,11 @@ impl Meter {
             ..Increase::default()
         };
         let billed_wh = [0, 1].map(|index| {
-            let is_stalled = self.is_stalled(motion, index, limits);
+            // With a late power reading, the other register would count after a reversal.
+            let is_other_silent =
+                motion.is_flowing[1 - index] && explanations[1 - index].cause == Cause::Unchanged;
+            let is_stalled = self.is_stalled(motion, index, limits)
+                || is_other_silent && self.registers[index].state.estimated_wh > 0;
             let register = &mut self.registers[index];
             let (billed_wh, true_up) =
                 register.accept_value(values_wh[index], explanations[index], is_stalled, limits);

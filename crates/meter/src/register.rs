@@ -158,7 +158,8 @@ impl Register {
     /// Replaces the estimate by `energy_wh`. Returns the increase of the billed energy.
     fn end_outage(&mut self, energy_wh: i64, is_estimated: bool) -> (i64, Option<TrueUp>) {
         let mut increase_wh = 0;
-        if self.state.estimated_wh > 0 && energy_wh > 0 {
+        // The weight of an outage in which the battery was seen idle is 1.
+        if (self.state.estimated_wh > 0 || self.state.outage_weight == 1) && energy_wh > 0 {
             increase_wh = self.bill_estimate();
         }
         let true_up = TrueUp {
@@ -191,7 +192,8 @@ impl Register {
                 if self.state.former_value_wh == 0 && value_wh != 0 {
                     (self.unobserved_ms, self.is_interrupted) = (0, false);
                 }
-                return self.end_outage(0, self.state.has_jumped);
+                let is_large = self.state.estimated_wh > limits.get_tolerance_wh();
+                return self.end_outage(0, self.state.has_jumped || is_large);
             }
             // The outage lasts until the register counts again or returns.
             Cause::Jump => (self.bill_estimate(), None),

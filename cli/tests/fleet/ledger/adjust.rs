@@ -21,7 +21,15 @@ fn close_pays_an_exchange_that_the_treasurer_has_approved() {
     fleet.wait_for_power(3_000_000);
     fleet.wait_for_new_interval(&sites);
     fleet.idle_sites(&sites);
-    let intervals = format!("--interval 0-{}", fleet.find_saved_interval(1).unwrap());
+    // A slow start can miss interval 0.
+    let positions = fleet.read_output("ledger export --data fleet/data/1 --content positions");
+    let mut rows = positions.lines().map(|line| line.split(','));
+    let mut cells = rows.next().unwrap().zip(rows.next().unwrap());
+    let (_, first) = cells.find(|(name, _)| *name == "interval").unwrap();
+    let intervals = format!(
+        "--interval {first}-{}",
+        fleet.find_saved_interval(1).unwrap()
+    );
     for (options, message) in [
         (format!("{intervals} {KEY_AND_REASON}"), "say what changes"),
         (

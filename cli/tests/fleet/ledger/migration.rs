@@ -3,6 +3,9 @@
 use super::release_0_1_0::{VERIFY_ALL, assert_output};
 use super::subtract_shares;
 use crate::harness::{TestFleet, assert_contains, wait_until};
+use nexbridge_fleet::address::Connectivity;
+use nexbridge_fleet::authority::Authority;
+use nexbridge_fleet::change::Change;
 use nexbridge_fleet::host::Program;
 use nexbridge_fleet::{Role, read_manifest, read_secret_key, write_manifest, write_node_manifest};
 use nexbridge_types::Signed;
@@ -26,9 +29,19 @@ pub fn adapt_to_this_host(fleet: &TestFleet, first_port: u16, restart_time_s: f6
     let directory = fleet.get_directory();
     let authority = read_secret_key(&directory.get_authority_key_path()).unwrap();
     let mut manifest = read_manifest(&directory.get_manifest_path()).unwrap().value;
+    // The parameters of an upgraded fleet name its gateways' addresses, so those change only by a revision.
+    let gateways = manifest.parameters.gateway_members.clone();
+    for gateway in &gateways {
+        let mut connectivity = Connectivity::from(gateway);
+        connectivity.address.iter_mut().for_each(move_port);
+        let mut authority = Authority::open(&directory).unwrap();
+        (authority.commit_change(&Change::SetAddress(gateway.id, connectivity))).unwrap();
+        manifest = authority.get_manifest().clone();
+    }
     let addresses = manifest
         .members
         .iter_mut()
+        .filter(|member| gateways.iter().all(|gateway| gateway.id != member.id))
         .flat_map(|member| &mut member.address);
     addresses.for_each(move_port);
     for excerpt in manifest.build_node_manifests() {

@@ -48,7 +48,7 @@ pub struct Arguments {
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "to")]
     from: Option<i64>,
     /// And before this time
-    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "from")]
+    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "from", conflicts_with = "interval")]
     to: Option<i64>,
     /// Exchange discharge and charge, for a meter that was reversed
     #[arg(long)]
@@ -152,15 +152,9 @@ impl Arguments {
             .expect("clap requires both without an approval");
         let (intervals, method) = (self.get_intervals(keys.schedule)?, self.get_method()?);
         let secret = read_secret_key(key_path)?;
-        let (signed, awaited_count) =
-            build_request(reader, (keys, &secret), intervals, method, reason.trim())
-                .context("cannot request the adjustment")?;
+        let signed = build_request(reader, (keys, &secret), intervals, method, reason.trim())
+            .context("cannot request the adjustment")?;
         eprintln!("{}", describe_request(&signed.value, keys.schedule));
-        if awaited_count > 0 {
-            log::warn!(
-                "a register that returns will adjust these intervals too (intervals: {awaited_count})"
-            );
-        }
         Ok(writeln!(
             StandardOutput,
             "{}",
@@ -170,9 +164,11 @@ impl Arguments {
 
     fn submit_approval(&self, path: &Path, reader: &LedgerReader, keys: &FleetKeys) -> Result<()> {
         let approval = read_signed_file::<Approval>(path, "ledger approve")?;
-        check_submission(reader, keys, &approval)
+        let stored_path = self.data.join(APPROVAL_FILE_NAME);
+        let previous = read_signed_file(&stored_path, "ledger approve").ok();
+        check_submission(reader, keys, &approval, previous.as_ref())
             .with_context(|| format!("cannot file {}", path.display()))?;
-        write_signed_file(&self.data.join(APPROVAL_FILE_NAME), &approval)?;
+        write_signed_file(&stored_path, &approval)?;
         println!(
             "{}",
             describe_request(&approval.value.request, keys.schedule)

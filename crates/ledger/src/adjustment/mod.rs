@@ -15,8 +15,8 @@ use crate::keys::FleetKeys;
 use crate::money::{Cents, format_kwh};
 use crate::selection::format_start_time;
 use nexbridge_settlement::{
-    AdjustmentError, AdjustmentMethod, AdjustmentRequest, Amount, Approval, History, Interval,
-    MAX_REASON_LENGTH, Registers, Schedule,
+    AdjustmentError, AdjustmentMethod, AdjustmentRequest, Amount, Approval, ApprovalId, History,
+    Interval, MAX_REASON_LENGTH, Registers, Schedule,
 };
 use nexbridge_types::{NodeId, SecretKey, Signed};
 use std::ops::Range;
@@ -47,6 +47,18 @@ pub enum RequestError {
     WrongAuthorityKey,
     #[error("the adjustment exceeds what the rating of site {0} allows in its intervals")]
     BeyondRating(NodeId),
+    #[error("the energy of interval {0} would exceed what the site's rating allows")]
+    ExcessiveInterval(Interval),
+    #[error(
+        "a register's next count will adjust interval {0}; make the request after that, so that no energy counts twice"
+    )]
+    Awaited(Interval),
+    #[error("site {0} is retired, and files no further receipt")]
+    Retired(NodeId),
+    #[error(
+        "the site has not yet filed adjustment {0:08x}; once it has, make a new request for this one"
+    )]
+    OtherApprovalPending(ApprovalId),
     #[error("the site has already filed this adjustment")]
     AlreadyFiled,
     #[error(
@@ -75,6 +87,9 @@ pub fn check_request(
 ) -> Result<(), RequestError> {
     check_terms(&signed.value, keys)?;
     let site = signed.value.site;
+    if keys.removed_sites.contains(&site) {
+        return Err(RequestError::Retired(site));
+    }
     (keys.is_signed_by(signed, site).then_some(())).ok_or(RequestError::WrongSiteKey(site))
 }
 
@@ -89,6 +104,10 @@ fn read_saved_history(
     first_interval: Interval,
 ) -> Result<History, RequestError> {
     reader.check_receipt_tables()?;
+    let tail = reader.read_tail()?;
+    if (tail.last_saved.iter().chain(&tail.pending)).any(|entry| entry.receipt.value.is_final) {
+        return Err(RequestError::Retired(reader.get_identity().site));
+    }
     let last_interval = reader.find_saved_interval()?.unwrap_or_default();
     if reader.has_gap(&(first_interval..=Interval::MAX))? {
         return Err(RequestError::Incomplete);
@@ -97,14 +116,24 @@ fn read_saved_history(
     Ok(read_adjusted_ledger(reader, &intervals, last_interval)?.history)
 }
 
-/// Also returns how many of `intervals` the return of a register may still adjust.
+fn check_intervals(
+    history: &History,
+    request: &AdjustmentRequest,
+    keys: &FleetKeys,
+) -> Result<(), RequestError> {
+    let max_wh = keys.compute_max_interval_wh(request.site);
+    (history.find_excessive_interval(request, max_wh)?).map_or(Ok(()), |interval| {
+        Err(RequestError::ExcessiveInterval(interval))
+    })
+}
+
 pub fn build_request(
     reader: &LedgerReader,
     (keys, secret): (&FleetKeys, &SecretKey),
     intervals: Range<Interval>,
     method: AdjustmentMethod,
     reason: &str,
-) -> Result<(Signed<AdjustmentRequest>, usize), RequestError> {
+) -> Result<Signed<AdjustmentRequest>, RequestError> {
     if !(1..=MAX_REASON_LENGTH).contains(&reason.len()) {
         return Err(RequestError::ReasonLength(reason.len()));
     }
@@ -115,30 +144,34 @@ pub fn build_request(
         reader.get_identity(),
         read_saved_history(reader, intervals.start)?,
     );
+    if let Some(found) =
+        (history.iterate_intervals(intervals.clone())).find(|found| found.is_awaited())
+    {
+        return Err(RequestError::Awaited(found.header.interval));
+    }
     let owner = (identity.fleet_id, identity.site);
-    let request = history.build_request(owner, intervals.clone(), method, reason.into())?;
+    let request = history.build_request(owner, intervals, method, reason.into())?;
     if (request.energy, request.amount) == (Registers::default(), Amount::ZERO) {
         return Err(RequestError::NoChange);
     }
     let signed = Signed::new(request, secret);
     check_request(&signed, keys)?;
-    let awaited = history
-        .iterate_intervals(intervals)
-        .filter(|found| found.is_awaited());
-    Ok((signed, awaited.count()))
+    check_intervals(&history, &signed.value, keys)?;
+    Ok(signed)
 }
 
-/// Checks that the site of `reader` will file `approval` with its next receipt.
+/// Checks that the site of `reader` will file `approval` with its next receipt. `previous` is the approval that it was given last.
 pub fn check_submission(
     reader: &LedgerReader,
     keys: &FleetKeys,
     approval: &Signed<Approval>,
+    previous: Option<&Signed<Approval>>,
 ) -> Result<(), RequestError> {
-    check_approval(approval, keys)?;
     let (request, identity) = (&approval.value.request, reader.get_identity());
     if (request.fleet_id, request.site) != (identity.fleet_id, identity.site) {
         return Err(RequestError::ForeignSite(request.site));
     }
+    check_approval(approval, keys)?;
     let history = read_saved_history(reader, request.intervals.start)?;
     if history.has_filed(request) {
         return Err(RequestError::AlreadyFiled);
@@ -146,8 +179,13 @@ pub fn check_submission(
     if history.get_newest_approval() != request.previous_id {
         return Err(RequestError::Superseded);
     }
-    history.check_request(request)?;
-    Ok(())
+    let other = (previous.filter(|other| check_approval(other, keys).is_ok()))
+        .map(|other| &other.value.request)
+        .filter(|other| (other.site, other.previous_id) == (request.site, request.previous_id));
+    if let Some(other) = other.filter(|other| *other != request) {
+        return Err(RequestError::OtherApprovalPending(other.compute_id()));
+    }
+    check_intervals(&history, request, keys)
 }
 
 /// Returns one line with everything that `request` discloses.

@@ -4,7 +4,7 @@ use super::copies::{get_window_index, get_window_intervals};
 use super::lock;
 use super::site::{SiteAudit, describe_problem};
 use crate::LedgerReader;
-use crate::adjustment::read_adjusted_ledger;
+use crate::adjustment::{AdjustedLedger, read_adjusted_ledger};
 use crate::error::{ErrorKind, LedgerError};
 use crate::export::{ExportedRecords, Format, read_records};
 use crate::v1::{self, find_migration_problem};
@@ -191,7 +191,15 @@ fn check_ledger(
         audit.add_entries(site, &entries);
     })?;
     if has_adjustment {
-        let problems = read_adjusted_ledger(&reader, &intervals, *intervals.end())?.problems;
+        let AdjustedLedger { history, problems } =
+            read_adjusted_ledger(&reader, &intervals, *intervals.end())?;
+        let max_wh = audit.audit.keys.compute_max_interval_wh(site);
+        let excessive =
+            (history.iterate_intervals(..)).filter(|found| found.is_raised_beyond(max_wh));
+        audit.findings.problems.extend(excessive.map(|found| {
+            let interval = found.header.interval;
+            format!("site {site}, interval {interval}: an adjustment raises its energy beyond what the rating allows")
+        }));
         audit
             .findings
             .problems

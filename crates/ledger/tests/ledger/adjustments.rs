@@ -24,7 +24,7 @@ fn request_adjustment(
 ) -> Result<Approval, RequestError> {
     let keys = FleetKeys::from_manifest(&books.fleet.manifest);
     let reader = books.write_ledger(SITE, Vec::new());
-    let (signed, _) = adjustment::build_request(
+    let signed = adjustment::build_request(
         &reader,
         (&keys, books.get_secret(SITE)),
         intervals,
@@ -167,7 +167,7 @@ fn audit_refuses_an_approval_that_is_mispriced_forged_or_repeated() {
         books.write_ledger(SITE, Vec::new()),
         FleetKeys::from_manifest(&books.fleet.manifest),
     );
-    let result = adjustment::check_submission(&reader, &keys, &approval);
+    let result = adjustment::check_submission(&reader, &keys, &approval, None);
     assert!(
         matches!(result, Err(RequestError::AlreadyFiled)),
         "{result:?}"
@@ -202,6 +202,11 @@ fn request_names_what_is_wrong_with_it() {
         ),
         (
             0..2,
+            AdjustmentMethod::Scale([1_000_000, 30_000_000]),
+            "interval 1 would exceed",
+        ),
+        (
+            0..2,
             AdjustmentMethod::Scale([1_000_000; 2]),
             "changes no interval",
         ),
@@ -216,6 +221,48 @@ fn request_names_what_is_wrong_with_it() {
             .to_string();
         assert!(error.contains(expected), "{error}");
     }
+}
+
+#[test]
+fn auditor_finds_one_interval_beyond_the_rating_in_a_range_within_it() {
+    let mut books = build_example(|_, _| {});
+    let reader = books.write_ledger(SITE, Vec::new());
+    let history = read_adjusted_ledger(&reader, &(0..=1), 1).unwrap().history;
+    let owner = (reader.get_identity().fleet_id, reader.get_identity().site);
+    let method = AdjustmentMethod::Scale([1_000_000, 30_000_000]);
+    let request = (history.build_request(owner, 0..2, method, "typo".into())).unwrap();
+    let approval = Signed::new(Approval { request }, &books.fleet.authority);
+    file_approval(&mut books, &approval);
+    assert_only_problem(&books, "raises its energy beyond");
+}
+
+#[test]
+fn second_approval_does_not_replace_one_that_is_not_filed() {
+    let books = build_example(|_, _| {});
+    let [first, second] = [0..1, 1..2].map(|intervals| {
+        let approval = request_adjustment(&books, intervals, AdjustmentMethod::Exchange);
+        Signed::new(approval.unwrap(), &books.fleet.authority)
+    });
+    let reader = books.write_ledger(SITE, Vec::new());
+    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+    adjustment::check_submission(&reader, &keys, &first, Some(&first)).unwrap();
+    let result = adjustment::check_submission(&reader, &keys, &second, Some(&first));
+    assert!(
+        matches!(result, Err(RequestError::OtherApprovalPending(_))),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn site_with_a_final_receipt_requests_no_adjustment() {
+    let books = build_example(|index, clearing| {
+        clearing.final_sites.extend((index == 1).then_some(SITE));
+    });
+    let result = request_adjustment(&books, 0..2, AdjustmentMethod::Exchange);
+    assert!(
+        matches!(result, Err(RequestError::Retired(_))),
+        "{result:?}"
+    );
 }
 
 #[test]
@@ -339,6 +386,23 @@ fn audit_prices_the_return_of_a_register_by_the_original_headers() {
     assert_only_problem(
         &build_returned_example(value_picos, 10_000_000),
         "exceeds what the site's rating allows",
+    );
+}
+
+#[test]
+fn interval_that_awaits_a_register_takes_no_request() {
+    let books = build_example(|index, clearing| {
+        let statement = Statement {
+            evidence: build_evidence(1, 0, Correction::default()),
+            ..Statement::default()
+        };
+        (clearing.adjusted_statements)
+            .extend((index == 1).then_some((SITE, (statement, Amount::ZERO))));
+    });
+    let result = request_adjustment(&books, 1..2, AdjustmentMethod::Add([100, 0].into()));
+    assert!(
+        matches!(result, Err(RequestError::Awaited(1))),
+        "{result:?}"
     );
 }
 

@@ -343,6 +343,16 @@ fn unobserved_rollovers_are_exact_for_any_energy_and_efficiency() {
     }
 }
 
+/// The register's width is unknown, and its increase is plausible.
+#[test]
+#[should_panic(expected = "left: [4464, 0]")]
+fn known_issue_first_rollover_in_an_outage() {
+    assert_eq!(
+        measure_gap_wh([20_000, 300], [24_464, 300], 73_000),
+        [70_000, 0]
+    );
+}
+
 #[test]
 fn charge_level_adds_no_rollover_to_a_wide_or_constant_register() {
     for decrease_wh in [69_000, -62_000, 360_000] {

@@ -352,6 +352,18 @@ fn register_that_always_reads_zero_is_billed_by_power() {
 }
 
 #[test]
+fn estimates_of_stalled_registers_survive_a_reversal() {
+    let mut mock = Mock::new();
+    mock.run_for(30, 0.5);
+    mock.refresh_period_s = 1_000;
+    for share in [0.8, -0.8, 0.8, -0.8] {
+        mock.run_for(10, share);
+        let estimates = mock.bill.as_ref().unwrap().get_estimates();
+        assert!(estimates.discharged_wh > 3_000, "{estimates:?}");
+    }
+}
+
+#[test]
 fn frozen_meter_of_an_idle_battery_bills_nothing() {
     let mut mock = Mock::new();
     mock.run_for(30, 0.5);
@@ -604,7 +616,7 @@ fn fault_combinations_that_release_0_3_0_misjudged_keep_the_bill_near_the_true_e
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-/// A known issue: about 1 in 3,000 seeds exceeds the bound. These have registers that refresh every 30 s.
+/// A known issue: about 1 in 4,000 seeds exceeds the bound. These have registers that refresh every 30 s.
 #[test]
 #[should_panic(expected = "max_error_wh = ")]
 fn rare_fault_combinations_keep_the_bill_near_the_true_energy() {

@@ -53,6 +53,11 @@ pub struct AdjustedInterval {
     is_awaited: [bool; 2],
 }
 
+/// An interval may hold more than `max_wh` after a late register, and an exchange keeps that.
+fn is_raised_beyond(old: Registers, new: Registers, max_wh: i64) -> bool {
+    new.discharged_wh.max(new.charged_wh) > max_wh.max(old.discharged_wh).max(old.charged_wh)
+}
+
 impl AdjustedInterval {
     fn sum_parts(&self, is_selected: impl Fn(&AdjustmentPart) -> bool) -> Registers {
         let parts = self.parts.iter().filter(|part| is_selected(part));
@@ -85,6 +90,16 @@ impl AdjustedInterval {
         let mut amount = compute_value(&self.header, part.energy);
         amount.money_picos += part.rounding_picos;
         amount
+    }
+
+    /// Whether an approved adjustment has raised the energy beyond `max_wh`.
+    pub fn is_raised_beyond(&self, max_wh: i64) -> bool {
+        let mut energy = self.filed;
+        self.parts.iter().any(|part| {
+            let old = energy;
+            energy += part.energy;
+            part.cause == AdjustmentCause::Approval && is_raised_beyond(old, energy, max_wh)
+        })
     }
 
     /// Whether the return of a register will still adjust this interval.
@@ -266,6 +281,22 @@ impl History {
             return Err(AdjustmentError::WrongAmount);
         }
         Ok(changes)
+    }
+
+    /// Returns the first interval whose energy `request` would raise beyond `max_wh`.
+    pub fn find_excessive_interval(
+        &self,
+        request: &AdjustmentRequest,
+        max_wh: i64,
+    ) -> Result<Option<Interval>, AdjustmentError> {
+        let changes = self.check_request(request)?;
+        let mut intervals = self
+            .iterate_intervals(request.intervals.clone())
+            .zip(changes);
+        Ok(intervals.find_map(|(interval, change)| {
+            let old = interval.sum_energy();
+            is_raised_beyond(old, old + change, max_wh).then_some(interval.header.interval)
+        }))
     }
 
     fn add_approved_request(

@@ -510,3 +510,38 @@ fn decrypt_bytes(cipher: &XChaCha20Poly1305, bytes: &[u8]) -> Option<Vec<u8>> {
     let (nonce, ciphertext) = bytes.split_first_chunk::<24>()?;
     cipher.decrypt(&(*nonce).into(), ciphertext).ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Amount, ChainStart, Opening, Sample};
+    use nexbridge_types::FleetTime;
+
+    /// All other fields have a fixed length.
+    #[test]
+    fn longest_values_fit_a_replica() {
+        let cipher = XChaCha20Poly1305::new(&[0; 32].into());
+        let sample = Sample {
+            time: FleetTime(u64::MAX),
+            ..Sample::default()
+        };
+        let checkpoint = Checkpoint {
+            salt: [0; 16],
+            sequence: Sequence::MAX,
+            last_sample: sample,
+            position: Amount::ZERO,
+            period_total: Some(Opening::new(Amount::ZERO, &Default::default())),
+            period_weights_kwh: Some([u32::MAX; 2]),
+            chain_start: Some(ChainStart {
+                sample_interval: Interval::MAX,
+                filing_interval: Interval::MAX,
+                first_interval: Interval::MAX,
+                follows_rebuild: true,
+            }),
+            outages: Default::default(),
+            approvals: Default::default(),
+        };
+        encrypt_value(&cipher, &checkpoint, [0; 24]);
+        encrypt_value(&cipher, &Reading::new(Interval::MAX, sample), [0; 24]);
+    }
+}

@@ -108,6 +108,19 @@ fn no_receipt_waits_for_a_battery_and_its_return_has_the_price_of_the_outages_st
     }
 }
 
+/// The weights of a gap assume that the revert timer has stopped the battery.
+#[test]
+#[should_panic(expected = "left: [0, 0, 0, 0]")]
+fn known_issue_silent_battery_that_keeps_moving() {
+    let mut fleet = start_with_rising_prices();
+    fleet.run_until(22.0);
+    fleet.sites[1].is_battery_silent = true;
+    fleet.run_until(78.0);
+    fleet.sites[1].is_battery_silent = false;
+    fleet.settle_all_energy();
+    assert_eq!(fleet.sites[1].list_billed_wh()[3..7], [1_000; 4]);
+}
+
 #[test]
 fn site_that_has_lost_its_key_and_its_disk_still_prices_the_return() {
     let fleet = run_outage(|fleet| {

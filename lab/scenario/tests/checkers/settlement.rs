@@ -2,7 +2,9 @@
 
 use crate::ideal_fleet::{IdealFleet, SITE_COUNT, build_fault};
 use crate::{assert_detected, assert_verdict};
-use nexbridge_scenario::traces::{Counterparty, Decimal, LedgerRows, RecordRow, RecordState};
+use nexbridge_scenario::traces::{
+    AdjustmentCause, AdjustmentRow, Counterparty, Decimal, LedgerRows, RecordRow, RecordState,
+};
 use nexbridge_scenario::{Fault, FaultAction, PriceRow, Traces, Verdict, check_promises};
 use nexbridge_types::{NodeId, Power};
 
@@ -28,6 +30,44 @@ fn erase_ledger(ledgers: &mut LedgerRows) {
 
 fn assign_to_pool(row: &mut RecordRow) {
     (row.site_b, row.clearing) = (Counterparty::Pool, 1);
+}
+
+#[test]
+fn adjustment_has_the_price_of_an_earlier_interval_and_an_approval_if_it_needs_one() {
+    type Change = fn(&mut AdjustmentRow);
+    let cases: [(Change, Verdict); 5] = [
+        (|_| {}, Verdict::Pass),
+        (|row| row.money.0 += 1, Verdict::Fail),
+        (|row| row.filing_interval = 0, Verdict::Fail),
+        (
+            |row| (row.money.0, row.rounding.0) = (row.money.0 + 1, 1),
+            Verdict::Fail,
+        ),
+        (|row| row.cause = AdjustmentCause::Approval, Verdict::Fail),
+    ];
+    let fleet = IdealFleet::new();
+    for (change_row, expected) in cases {
+        let mut traces = fleet.simulate();
+        let header = traces.ledgers.headers[0];
+        let price = header.price_per_mwh.0 + header.throughput_price_per_mwh.0;
+        let mut row = AdjustmentRow {
+            site_id: NodeId(0),
+            interval: header.interval,
+            filing_interval: header.interval + 1,
+            cause: AdjustmentCause::Register,
+            discharged_wh: 7,
+            charged_wh: 0,
+            money: Decimal(7_000 * price),
+            rounding: Decimal(0),
+        };
+        change_row(&mut row);
+        traces.ledgers.adjustments.push(row);
+        assert_verdict(
+            &check_promises(&fleet.scenario, &traces),
+            "adjustments",
+            expected,
+        );
+    }
 }
 
 #[test]
