@@ -15,58 +15,40 @@ pub(super) struct KeyShare {
     bytes: [u8; 32],
 }
 
-/// Multiplies in GF(256).
-fn multiply_bytes(mut left: u8, right: u8) -> u8 {
-    (0..8).fold(0, |product, bit| {
-        let term = left * (right >> bit & 1);
-        left = left << 1 ^ (0x1b * (left >> 7));
-        product ^ term
-    })
+fn xor_into(target: &mut [u8; 32], operand: &[u8; 32]) {
+    (target.iter_mut().zip(operand)).for_each(|(byte, other)| *byte ^= other);
 }
 
-fn divide_bytes(dividend: u8, divisor: u8) -> u8 {
-    (0..254).fold(dividend, |product, _| multiply_bytes(product, divisor))
-}
-
-/// Returns Shamir shares, of which one may be missing if there are at least three. The last byte of `set_id` is the abscissa.
+/// Returns one share for each of `peers`, or none for a single peer, whose share would be the key.
+/// Every process of a site computes the same shares.
 pub(super) fn split_replica_key(secret: &SecretKey, peers: &[NodeId]) -> Vec<KeyShare> {
     if peers.len() < 2 {
         return Vec::new();
     }
-    let mut stream = blake3::Hasher::new_keyed(&secret.derive_secret("nexbridge v4 key shares"))
+    let mut stream = blake3::Hasher::new_keyed(&secret.derive_secret("nexbridge v3 key shares"))
         .update(&crate::encode(&peers))
         .finalize_xof();
-    let (mut set_id, mut coefficients) = ([0; 8], vec![[0; 32]; (peers.len() - 1).max(2) - 1]);
-    stream.fill(&mut set_id);
-    coefficients.iter_mut().for_each(|bytes| stream.fill(bytes));
-    coefficients.push(StatementRoot::from_secret(secret).derive_replica_key());
-    let build_share = |x: u8| {
-        set_id[7] = x;
-        let bytes = std::array::from_fn(|index| {
-            (coefficients.iter()).fold(0, |sum, bytes| multiply_bytes(sum, x) ^ bytes[index])
-        });
-        KeyShare { set_id, bytes }
+    let mut last = KeyShare {
+        set_id: [0; 8],
+        bytes: StatementRoot::from_secret(secret).derive_replica_key(),
     };
-    (1..=peers.len() as u8).map(build_share).collect()
+    stream.fill(&mut last.set_id);
+    let mut shares = vec![last; peers.len() - 1];
+    for share in &mut shares {
+        stream.fill(&mut share.bytes);
+        xor_into(&mut last.bytes, &share.bytes);
+    }
+    shares.push(last);
+    shares
 }
 
 /// Returns one key per set. That of an incomplete or altered set opens no replica.
 pub(super) fn combine_shares<'a>(shares: impl Iterator<Item = &'a KeyShare>) -> Vec<[u8; 32]> {
-    let mut sets = BTreeMap::<_, BTreeMap<u8, [u8; 32]>>::new();
+    let mut keys = BTreeMap::<_, [u8; 32]>::new();
     for share in shares {
-        let set = sets.entry(share.set_id[..7].to_vec()).or_default();
-        set.insert(share.set_id[7], share.bytes);
+        xor_into(keys.entry(share.set_id).or_default(), &share.bytes);
     }
-    let interpolate_key = |points: BTreeMap<u8, [u8; 32]>| {
-        points.iter().fold([0; 32], |key, (x, bytes)| {
-            let others = points.keys().filter(|other| *other != x);
-            let factor = others.fold(1, |product, other| {
-                divide_bytes(multiply_bytes(product, *other), other ^ x)
-            });
-            std::array::from_fn(|index| key[index] ^ multiply_bytes(bytes[index], factor))
-        })
-    };
-    sets.into_values().map(interpolate_key).collect()
+    keys.into_values().collect()
 }
 
 #[cfg(test)]
