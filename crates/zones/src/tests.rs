@@ -362,12 +362,12 @@ fn restart_of_all_nodes_waits_for_the_inverter_of_an_absent_site() {
 }
 
 #[test]
-fn limit_is_not_delivered_before_the_inverter_of_a_retired_site_has_stopped() {
+fn delivery_and_growth_wait_for_the_inverter_of_a_retired_site() {
     let mut manifest = draw_manifest(10, 1, &mut ChaCha8Rng::seed_from_u64(5));
     manifest
         .zones
         .values_mut()
-        .for_each(|zone| zone.limits = [None; 2]);
+        .for_each(|zone| zone.limits = [None, Some(Power(100_000))]);
     let excerpt = manifest.build_node_manifest(NodeId(0)).unwrap();
     let mut pair = Pair::new(&manifest, &excerpt, &OPERATOR_SECRET);
     pair.planner.restore_timeouts(
@@ -375,6 +375,7 @@ fn limit_is_not_delivered_before_the_inverter_of_a_retired_site_has_stopped() {
             .map(|id| (id, Some(if id == 1 { 30 } else { 1 })))
             .collect(),
     );
+    pair.connect();
     (0..100).for_each(|_| pair.run_round(&[]));
     manifest.members.retain(|member| member.id != NodeId(1));
     let limit = limit::Limit {
@@ -386,9 +387,12 @@ fn limit_is_not_delivered_before_the_inverter_of_a_retired_site_has_stopped() {
     pair.planner
         .lock_planner()
         .set_manifest(pair.now, Arc::new(manifest));
-    for expected in [None, Some(true)] {
+    let get_import = |pair: &Pair| pair.grants.last().unwrap().envelope.unwrap()[1];
+    let first_import = get_import(&pair);
+    for expected in [(None, false), (Some(true), true)] {
         (0..50).for_each(|_| pair.run_round(&[limit]));
-        assert_eq!(pair.planner.check_delivery(&limit), expected);
+        let has_grown = get_import(&pair) > first_import;
+        assert_eq!((pair.planner.check_delivery(&limit), has_grown), expected);
     }
 }
 
