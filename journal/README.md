@@ -141,6 +141,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [The causes of the fault campaigns' failures](fault-campaign-classes.md)
 - [Reviews of changed checkers and fault tests](checker-reviews.md)
 - [Review of the takeover](takeover-review.md)
+- [Review of the meter and the adjustments](adjustments-review.md)
 - [Review of the schedule and the layers](schedule-review.md)
 - [Review of the causal stops](causal-stops-review.md)
 - [Review of settlement's transport and of wire version 4](transport-and-envelope-review.md)
