@@ -12,7 +12,7 @@ The fixes are in 6ccc21b3. The first five were tried again with them.
 |---|---|---|
 | An owner passes two approvals to `site adjust` within one interval | Both were confirmed. The first was never filed, and nothing said so | The second is refused |
 | `--add-discharged-kwh` for a silent battery, whose registers then return | 14,995 Wh for a true 10,595. Only the owner was warned | An awaited interval takes no request |
-| `--scale-discharged 8` over a range that is mostly idle | 23,992 Wh in one interval, which is 8.6 MW. The close was `final`, and `ledger verify` found nothing, because only the sum was bounded | Each interval is bounded. That bound includes 10 kWh here, so 17,632 Wh still passed |
+| `--scale-discharged 8` over a range that is mostly idle | 23,992 Wh in one interval, which is 8.6 MW. The close was `final`, and `ledger verify` found nothing, because only the sum was bounded | Each interval is bounded, by 1.5C for two intervals plus 10 kWh. That is 26,667 Wh here, so this request would still pass. One for 28,211 Wh was refused |
 | A request of a retired site, or the approval of a site that is no neighbor | The first was promised to be filed. The second was refused for the wrong reason | Both are refused with their cause |
 | Both registers stall for 57 s while the power alternates | Right estimates were withdrawn at each reversal, and three intervals ended at 0 Wh without a mark. The total was exact | The estimates stay |
 | The same with a crash in the stall | One interval was billed -378 Wh without a mark. The total was exact | It is marked, and still negative |
