@@ -265,8 +265,19 @@ impl Roster {
             count: unreachable.len() as i64,
             capacity_wh: (unreachable.iter().map(|member| member.nameplate.capacity.0)).sum(),
         };
-        let unseen = (unreachable.into_iter())
-            .filter(|member| !self.watchdog_timeouts.contains_key(&member.id.0));
+        // A site can connect, drain and stop between two lists.
+        let has_drained = |id: NodeId| {
+            let index = (self.outages).binary_search_by_key(&id.0, |outage| outage.site_id);
+            let previous = index.ok().map(|index| &self.outages[index]);
+            let state = sites.get(&id).map(|report| report.state);
+            matches!(
+                state,
+                Some(SiteState::OfflineDraining | SiteState::OfflineDrained)
+            ) || previous.is_some_and(|outage| outage.cause == OutageCause::Maintenance)
+        };
+        let unseen = (unreachable.into_iter()).filter(|member| {
+            !self.watchdog_timeouts.contains_key(&member.id.0) && !has_drained(member.id)
+        });
         (self.pending).apply_list(&manifest.parameters, totals, unseen);
     }
 
