@@ -66,6 +66,7 @@ With one rule for all sites, a lease without the majority is zero everywhere, an
 
 | Measurement | Result |
 |---|---|
+| `--random-faults 45003000-45004999 --zones` | One seed of 2,000 breaks `zone_limits`. In 45004509, the offsets of inverters that idle after a gateway's crash export 11 kW under a limit of 0 W. 152 break any rule apart from a fault's cost (`no_swing` 81, `power_tolerance` 40, `truthful_status` 30, `metered_energy` 9, `islands_idle` 2), and 575 that cost. Most are not diagnosed. With `--limits` instead, 12 and 49 of 200 do |
 | Power with a fifth of the sites out for a minute, as a share of a linear program's optimum (`lab/simulator/tests/zones.rs`, three seeds) | 0.9998 with ideal inverters; 0.94, 0.97 and 0.95 with field inverters |
 | Response of 4,000 simulated sites to seven setpoints, without zones and in 200 | Median 0.15 s in both; slowest 0.15 s and 0.18 s. Traffic per site rises by 2% |
 | A lowered limit binds at 40 real sites with ideal inverters, five times | 1.4 to 1.8 s |
