@@ -146,5 +146,6 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Review of the causal stops](causal-stops-review.md)
 - [Review of settlement's transport and of wire version 4](transport-and-envelope-review.md)
 - [Review of the gateways' settlement storage](settlement-storage-review.md)
+- [Review of the zones](zones-review.md)
 - [Independent check of the promises](independent-check.md)
 - [Four commits weakened tests](weakened-tests-restored.md)
