@@ -74,11 +74,37 @@ The five setpoints of a wave decide the p99.
 - Even if all finished, the survivors could act only 1.6 to 2.2 s after a batch. Each reversal would meet one that is not summed, at twice its share. So 2.5 s outside
   seems out of reach for this workload with any sum that crosses the mesh twice. That is reasoned.
 
+## Why epochs fail in a wave
+
+Two runs of 500 sites, each with 42 batches of 15 crashes, one per 1.33 s. The *delay* is from a batch to the first total of an epoch that started after it.
+
+| Change | Totals | Delay, mean / longest (s) |
+|---|---|---|
+| Before | 69 | 4.01 / 15.7 |
+| **A voided epoch does not stretch the period** | 92 | 2.62 / 6.5 |
+| That, with requests 10 ms apart | 88 | 2.68 / 6.3 |
+| That, with the announcement on every link | 96 | 2.52 / 5.9 |
+| That too, and a link is reset as soon as its offer is overdue | 125 | 2.05 / 4.2 |
+| That, and a dead neighbor's link is reset in every open epoch, which repairs voided ones | 141 | 1.95 / 3.7 |
+| **Early resets only in a series of losses, and 80 ms later** (with the [timeouts that were removed](stragglers.md)) | | 2.24 / 6.3 |
+
+So the period did stretch: each voided epoch passed for load, and fewer epochs met fewer gaps. The rejected rows are in the commit "Try early resets and repairs of open epochs on slow links".
+
+- **A repair gains 0.1 s.** Its corrections wait for the same timeout as the next epoch, and climb the same tree, where the next batch meets them.
+- **Early resets at all times omit running sites.** With stalls of 0.1 to 0.6 s the p99 response rose from 2.0 to 4.5 s, and in fleets of 9 to 20 sites false omissions broke `no_swing`.
+- Masks that cancel for any subset would let a gateway and one neighbor learn an offer. A sum that is sent before the children's needs a second report per site, and some victim of a batch is always between the two. Both are reasoned.
+
+**The p99 did not move.** Over three runs of `mobile` with 500 sites it was 11.4 s before, and from 9.4 to 12.0 s with these variants. With the changes to holds of the same day and the removed timeouts, 1,000 sites on the fresh seeds 9301 and 9302
+had a p99 response of 7.9 s, and 7.6 s outside.
+
+**What stands in the way is not the gather.** In the wave, two thirds of the setpoints have a batch from 0.5 s before to 0.6 s after them, which is about the time of their flood. No message shows which of those sites have followed, and 9% of such setpoints
+finish within their 2 s. Of the others 28% do; the error often outlasts a timely total, probably because voided epochs leave a batch undated.
+
+A copy of an offer now has the announcement if its peer was recently a child. A lost one had made a lease late, which took 9 balancing sites beyond the command in 4 of 32 runs, and in none with the announcement in every copy.
+It raises the traffic of a calm fleet of 500 sites from 7.1 to 8.3 kB/s.
+
 ## Open
 
-- The third row is worse than the second, and I did not separate a redraw from a cause. I suspected that voided epochs count as time in queues, which doubles the period
-  in a wave. Counting an unfinished epoch only while a neighbor stalls gave identical figures at `fc4e92f7` (p99 of 12.0 s). So either the period does not stretch,
-  or losses on mobile links pass for stalls, which would also extend the timeouts. The initiator's debug log shows both.
 - Under flapping links, about 1.4% of the sites withdraw from every epoch. A mask that such a site shares with the initiator would keep it counted.
-- Mobile links cost 7.6 to 9.0 kB/s per site with 300 sites and flapping links, against 6.8 before and a cap of 5.
+- Mobile links cost 8.3 kB/s per site, against a cap of 5. Copies are about 3.5 kB/s of that.
 - On reference links, an overdue epoch could waive the least link timeout of the next one, which might save 0.35 s after a crash. It is not measured.

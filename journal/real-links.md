@@ -20,7 +20,7 @@ message of 3 kB on each link and direction. Each cell is one run of 90 s, and th
 | A congested link that is down answers only requests | 21 | 42 | 63 | 69 |
 | The same without pacing | 63 | 33 | 63 | Never |
 | That, with announcements only to a peer that has recently been a child or reset the link | 12 | 30 | 21 | Never; a queue of 4 s |
-| The same, once [one slow site no longer stretched the period](stragglers.md) | Never | | | |
+| The same while [one slow site did not stretch the period](stragglers.md) | Never | | | |
 | **Announcements only to a child, also on links that are down** | At most 18 | At most 42 | At most 90 | Not run |
 
 Pacing drains any queue, and I had expected to keep it (the commit "Try pacing the epochs' frames on congested links, and send long datagrams in fragments").
@@ -28,6 +28,7 @@ But a path whose delay rises without any queue looks the same for several second
 command behind a downlink of 0.7 s, and to 0 W behind slow uplinks of the gateways. So no new frame is ever delayed.
 
 The last rule spares the gateways' links: with it, gateways behind slow uplinks elected no initiator in 10 s.
+A link first counted as congested from a delay of 300 ms, which overloaded hosts have too. The onset is now 1 s, beyond which the timeout cannot follow; the table predates that.
 The reply timeout keeps its cap of 1 s, because every epoch waits for the slowest verdict.
 
 ## MTU
@@ -37,7 +38,8 @@ The reply timeout keeps its cap of 1 s, because every epoch waits for the slowes
 | Probe each link at the start of a session (RFC 8899) | 1.2 kB per link and direction after every restart, for a rare fault. Not built |
 | Cut a stream's segments again | Announcements, unreliable messages and relayed bulk datagrams would still be lost. Not built |
 | Fragments outside the encryption | Anyone could spoil a reassembly. Not built |
-| **Authenticated fragments inside the link, after four lost long requests** | In use. It covers every frame, and the bulk links |
+| Authenticated fragments, after four long requests whose acknowledgements name a later, shorter datagram | An overloaded host acknowledges whole batches, which gave 2,543 false verdicts among 100,000 sites, and 13 sites with one among 1,100 |
+| **Authenticated fragments, after eight proven losses of one segment** | In use, on the bulk links too. One false verdict among those 1,100 sites |
 
 The exact MTU is not searched: any limit from 660 to 1,231 bytes takes two fragments for a full datagram. A false detection costs 35 bytes per fragment for 10 minutes.
 
@@ -65,5 +67,6 @@ One run each, before the last row of the table above.
 ## Open
 
 - Below about twice its usual traffic, a site may not recover from a burst: at 48 kbit/s its queue still exceeded 1 s after 90 s.
+- Only a stream detects a black hole. Until then, long unreliable messages and epoch frames are lost on it.
 - Sealed messages, which carry manifest updates to a node without a working link, are not fragmented.
 - `mesh status` does not show a link with a small MTU, since that link works.

@@ -11,6 +11,8 @@ The simulator shows the same with 1,000 sites of which 40 each stall for 0.1 to 
 2. **A starved site sent one request per stall,** so it needed five stalls to give up a dead neighbor.
 3. **The period followed the slowest site.** Fewer epochs relieve no host that other processes starve, and delay the next total.
 
+**The changes below were built and then removed,** because they [collapsed an overloaded fleet](#real-hosts). The commit "Let the timeouts and the period follow overload again, and prove a black hole by a segment's losses" removes them.
+
 ## Options
 
 One run each, with 10% of the other sites killed at 26 s. The rows add to each other. Differences of 0.2 s in the median and of 1 s in the last column are noise.
@@ -25,17 +27,33 @@ One run each, with 10% of the other sites killed at 26 s. The rows add to each o
 | Overdue requests go out at once | 1.82 / 2.60 | 3.13 |
 | Rejected: a stalling node sends each frame twice | 1.62 / 2.01 | 3.09 |
 | Without the two rejected ones, and with the requests spread over the peer's stall | 1.59 / 2.21 | 2.87 and 4.60 in two builds |
-| **A node subtracts its own stall from its samples, by the peer's timestamp** | **1.50 / 2.05** | **2.19** |
+| A node subtracts its own stall from its samples, by the peer's timestamp | 1.50 / 2.05 | 2.19 |
 
 The rejected ones are in the commit "Try leaf-only stragglers, immediate copies and late bursts of requests". I had expected the choice of parents to matter most.
 
 With the same 40 sites on four hosts that run for 0.2 to 1 s between stalls, the median epoch went from 0.91 to 0.87 s and the kill from 1.55 to 1.32 s. A total omitted a mean of 1.5 running sites before, and none now,
 because the link's own timeout does not decay while its peer goes on stalling.
 
-The cap on the reply timeout first kept links failing after a rise of the round trip to 0.8 s. Three similar samples in a row now lift it.
+## Real hosts
 
-Two further changes spare a starved host, and neither is measured, since the simulator has no processor limit: only the first two of five requests repeat the frames, and
-losses around a stall no longer turn on the traffic for bursts of loss. **None of this has run on a cluster.**
+Each cell is one run.
+
+| Fleet | Before | With the changes | After their removal |
+|---|---|---|---|
+| 12,000 sites on 24 hosts with idle time: epoch, median and p90; slowest response | 1.14 and 1.9 s; 1.1 s | 0.74 and 0.9 s; 0.44 s | |
+| 100,000 sites on 192 hosts with 35% idle time: datagrams per host; median epoch | 2.41 million; 3.6 s | 4.57 million at twice the period; 7 s | |
+| 1,100 sites on 3 saturated cores for 25 s: datagrams; median response | 630,000; 3.9 s | 821,000; 2.0 s | 405,000; 0.95 s |
+| The same for 40 s: median response | 1.7 s | 3.2 s | |
+| 200 simulated sites that all stall for 0.03 to 0.3 s: datagrams per site and second | 19.6 | 24.9 | 19.8 |
+
+The runs on 3 cores shared their machine, so only their datagram counts say much. The builds of the second row differ by other work too.
+
+A timeout that ignores stalls is right while few hosts stall. When all do, nearly every frame times out, and the requests cause longer stalls. I had tested only a few slow hosts, in a simulator that has no
+processor limit and so cannot show that feedback. A second attempt must turn the short timeouts off by the fleet's load, and be judged by datagram counts on saturated hosts.
+
+In that run of 100,000 sites the initiator's socket overflowed during a settlement and repeated audits, and all its links timed out. For the next 66 s it announced an epoch every second and finished none, probably because its links kept
+failing. Nodes follow an initiator for as long as its announcements arrive, so no other gateway took over, and the fleet stayed at 0 W until a scheduled fault paused that gateway. That is a known issue: an
+initiator without a result should give way.
 
 ## What stands in the way
 

@@ -42,9 +42,22 @@ fn assert_reply_arrives(port: &mut UdpPort, now: Instant, peer: &UdpSocket) {
     assert_eq!(peer.recv(&mut [0; 8]).unwrap(), b"reply".len());
 }
 
-fn run_ip_command(arguments: &str) {
-    let status = Command::new("ip").args(arguments.split(' ')).status();
-    assert!(status.unwrap().success(), "`ip {arguments}` has failed");
+/// Returns its output.
+fn run_ip_command(arguments: &str) -> String {
+    let output = Command::new("ip")
+        .args(arguments.split(' '))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "`ip {arguments}` has failed");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// The kernel adds the route of a new IPv6 address asynchronously, and drops its datagrams until then.
+fn wait_for_local_route(ip: &str) {
+    let deadline = read_clock() + TIMEOUT * 6;
+    while !run_ip_command("-6 route show table local").contains(&format!("local {ip} ")) {
+        assert!(read_clock() < deadline, "{ip} has no local route");
+    }
 }
 
 /// Runs `test` on a thread in a new network namespace, which ends with it. Only root can create one.
@@ -98,6 +111,9 @@ fn each_peer_gets_replies_from_the_address_that_it_has_sent_to() {
 fn unspecified_address_of_either_ip_version_serves_both() {
     run_in_namespace(|| {
         run_ip_command("address add 2001:db8::2/128 dev lo nodad");
+        ["::1", "2001:db8::2"]
+            .into_iter()
+            .for_each(wait_for_local_route);
         for address in ["0.0.0.0:0", "[::]:0"] {
             let mut port = bind_port(address);
             for (peer_address, ip) in [("127.0.0.1:0", "127.0.0.2"), ("[::1]:0", "2001:db8::2")] {

@@ -257,6 +257,18 @@ fn known_issue_crash_while_another_site_is_slow() {
 }
 
 #[test]
+#[should_panic(expected = "total power is 0 W")]
+fn known_issue_initiator_that_is_heard_but_gets_no_sums_is_replaced() {
+    let mut network = start_complete_graph(3, [0.0; 6]);
+    let initiator = network.hosts[0].observer.round.unwrap().initiator.unwrap();
+    let index = 6 + usize::from(initiator.get_gateway_index().unwrap());
+    // Acknowledgements are shorter, and sums longer.
+    network.machines[index].max_datagram_lengths[1] = Some(200);
+    network.run_for(90.0);
+    network.assert_power(0..6, COMMAND_W);
+}
+
+#[test]
 fn slow_downlink_after_a_slow_uplink_leaves_the_power_in_the_range() {
     let delay = std::time::Duration::from_millis(1_200);
     for phase in 0..5 {

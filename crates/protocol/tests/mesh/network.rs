@@ -85,8 +85,8 @@ pub struct Machine {
     pub downlink_delay: Duration,
     /// Adds to the delay of the datagrams that it sends.
     pub uplink_delay: Duration,
-    /// Its path drops longer datagrams in both directions.
-    pub max_datagram_length: Option<usize>,
+    /// Its uplink and its downlink drop longer datagrams.
+    pub max_datagram_lengths: [Option<usize>; 2],
     /// The rate of each direction of its path, whose queues are unbounded.
     pub rate_bit_s: Option<u32>,
     /// When the uplink's and the downlink's queue are empty.
@@ -101,7 +101,7 @@ impl Machine {
         direction: usize,
         length: usize,
     ) -> Option<Instant> {
-        if self.max_datagram_length.is_some_and(|limit| length > limit) {
+        if self.max_datagram_lengths[direction].is_some_and(|limit| length > limit) {
             return None;
         }
         let Some(rate_bit_s) = self.rate_bit_s else {

@@ -25,7 +25,7 @@ fn messages_cross_a_path_that_silently_drops_long_datagrams() {
     ];
     for (path_length, expected_length) in cases {
         let mut network = Network::start_dense(SITE_COUNT, 20);
-        network.machines[SITE].max_datagram_length = Some(path_length);
+        network.machines[SITE].max_datagram_lengths = [Some(path_length); 2];
         let payload = Vec::from_iter((0..50_000).map(|index| (index % 251) as u8));
         let sent_before = network.hosts[SITE].node.get_counters().bytes_sent;
         for (sender, recipient) in [(SITE, NEIGHBOR), (NEIGHBOR, SITE)] {
