@@ -3,8 +3,8 @@
 //! A change of the protocol redraws every run, so each test takes several runs and stops at the first that fails.
 
 use nexbridge_scenario::{
-    Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, Settings, Verdict, Workload,
-    check_promises, generate_scenario,
+    Fault, FaultAction, FaultPreset, FaultTiming, GeneratorOptions, Scenario, SetpointPattern,
+    Settings, Verdict, Workload, check_promises, generate_scenario,
 };
 use nexbridge_simulator::campaign::{Campaign, generate_random_scenario};
 use nexbridge_simulator::{Simulation, SimulationOptions};
@@ -287,15 +287,31 @@ fn mobile_workload_has_no_early_takeover() {
 #[test]
 #[should_panic(expected = "power_tolerance")]
 fn mobile_workload_meets_the_deadline() {
-    let seeds = [7, 19, 21, 22];
-    assert_rule_holds_in_workload(Workload::Mobile, 50, 203.0, &seeds, "power_tolerance");
+    // About a third of these runs break the rule.
+    for seed in 2..=24 {
+        let mut options = Workload::Mobile.build_options(20, seed);
+        options.settings.duration_s = 35.0;
+        options.crash_period_s = Some(0.5);
+        options.fault_presets.clear();
+        assert_rule_holds(
+            &generate_scenario(&options).unwrap(),
+            seed,
+            "power_tolerance",
+        );
+    }
 }
 
 #[test]
 #[should_panic(expected = "lost_share")]
 fn mobile_workload_costs_only_the_lost_share() {
-    let seeds = Vec::from_iter(1..=40);
-    assert_rule_holds_in_workload(Workload::Mobile, 20, 40.0, &seeds, "lost_share");
+    // About a fifth of these runs break the rule.
+    for seed in 7..=36 {
+        let mut options = Workload::Mobile.build_options(60, seed);
+        options.settings.duration_s = 32.0;
+        options.fault_timing = FaultTiming::Fixed;
+        options.fault_presets = vec![FaultPreset::Partition];
+        assert_rule_holds(&generate_scenario(&options).unwrap(), seed, "lost_share");
+    }
 }
 
 #[test]
