@@ -17,6 +17,7 @@ Each was traced in the initiator's log, and checked on the run that showed it.
 | Sites that were counted after a setpoint were not known to hold it | The window reached back a flood time before their last epoch | It starts with that epoch |
 | 2.9% beyond the command for 0.8 s; 11.6% short on mobile links; a long mesh swung past zero when its gateways returned | An announcement overtook one that was 3 to 170 ms older. Sites then reported their shares of the older lease, and the difference became a hold without any lost site | No epoch starts within an eighth of a period before a regular one, and a total that omits nobody gives no hold |
 | 8.5% short for 1.1 s | A returning site had a new membership tag, which counted as an exchange of lost sites, and widened the hold of a whole batch | The kept capacity must differ too |
+| 5.8% beyond the command for 0.7 s while links flapped | Sites that withdrew during a ramp were summed at the epoch's start, and held their power of 0.7 s later | They hold the summed share. That run, with other changes that redrew it, is then 1.6% short for 0.04 s |
 | Stalls of 0.3 s left 1,000 sites up to 6% short | The first one started a test of all links without the least timeout | Its total is discarded once a gateway's neighbor has turned out to stall |
 
 The gateways also probe in turn, which costs nothing. A site that is no gateway's neighbor sends no more than before.

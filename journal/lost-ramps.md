@@ -18,3 +18,22 @@ It adds 8 bytes to a sum and to a lease. The holds now share one command, which 
 ## Results
 
 `lost_ramp_limited_site_stays_within_the_command` passes on its 16 seeds.
+
+Of the 200 field-inverter seeds from 81000000, 31 failed before the [dating by all gateways](loss-dating.md). I reran those with each step:
+
+| Build | Failing, of those 31 | Of all 200 |
+|---|---|---|
+| With the dating and the grid meter | 27 | Not run |
+| Also with the ramps | 24 | Not run |
+| With other changes of the links, which redrew the losses | Not counted | 27 |
+
+Those seeds are therefore not fresh. I read the power of 17 failures:
+
+| What remains | Seeds |
+|---|---|
+| Sites with opposite or unequal powers are lost together, so the split by capacity is wrong | 81000155 |
+| The whole fleet loses the command, and its ramp-limited sites stop later than the others | 81000168 |
+| A saturated fleet waits for one ramp-limited site, whose offer follows its reach, so a fault's pause in the results pauses the ramp | 81000055, 81000186, 81000192 |
+| Slow inverters overshoot a step by 1 to 4%, without any loss | 81000030, 81000040 |
+
+These causes are inferred from the fleet's power and the faults, not from each site's. The other ten are not traced.

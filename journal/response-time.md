@@ -187,7 +187,10 @@ only 41 s, without a crash or a settlement. [Overdrive](overdrive.md), [the floo
 | Field inverters, 43121 | 100 | 0.24, **1.62**, 1.67 | 0.30; 0.17 | 1.04% | **P1 fails** `calm_tolerance` |
 
 The field inverters' three slow responses are all in the first 10 s, while balancing ramps up and the power is just over 1% off, over a second after a setpoint.
-The other responses take at most 0.26 s. `df7d0591` fails the same rule on that seed's sites, by 1.5%. The cause was not traced; seed 43013 stays within 0.5%.
+The other responses take at most 0.26 s. `df7d0591` fails the same rule on that seed's sites, by 1.5%. Seed 43013 stays within 0.5%.
+
+A later trace of that seed's first 10 s stayed within 0.83%. The error starts with the balancing ramp, has one sign under both commands, and is a sawtooth from 0.22 to 0.83% with the period of the
+ramp's steps, 0.5 s. So it is neither a setpoint's nor a fault's. I infer that the slow inverters as a group ramp against the fast ones, and follow each step later than their commissioned delay says. That is not tested.
 
 The aims need an excess of 50% and more at every site, which a crash during the pulse forbids, or a mesh of fewer hops.
 

@@ -134,11 +134,10 @@ A hold that leaks gives 1.6. That run had only 60 sites. The default audit of li
 
 ## Open
 
-- A fault within 0.15 s of a setpoint costs 2 s without a grid meter. Staggered probes would narrow the doubt before the setpoint from 125 to about 30 ms.
-- Only the initiator's neighbors date a loss. The other gateways' evidence could travel in a lane, which would date nearly every batch of a wave.
+- A fault [during a setpoint's flood](loss-dating.md#a-fault-during-a-setpoints-flood) costs 2 s without a grid meter.
+- Two losses within 0.5 s are summed together, so they have one hold with the doubts of both.
 - A crash of a site that is no gateway's neighbor is not dated, so the fleet lacks its share for up to a period.
 - Dead sites do not finish a balancing ramp and cut-off ones do, so the hold is wrong for one of them, by 1 to 3% in a large fleet.
 - The sites of a partition's wrong side that reach no gateway miss a new command, which leaves about 7% short until the hold ends.
-- The test of a balancing island's return on mobile links had an error of 2.1% in one of ten seeds, in one draw of the losses. It is not traced.
 - The `member` audit has not been run on a hold's range, nor at 1,000 sites, which takes 160 CPU-minutes.
 - `cargo run --release -p nexbridge-simulator --example list_excursions` lists where a run's time outside goes.
