@@ -58,3 +58,26 @@ range of a subset's flow is the gross flow, which is 20 times that command.
 
 I did not tighten the checker. P1 allows the lost sites' largest net power since the fault, and this is that power, so a tighter rule would fail runs that keep the promise.
 `balancing_sites_of_one_island_stop_together` is an expected failure.
+
+## The workloads at 4,000 sites
+
+At `b4eca23c`, on fresh seeds, with exact timers and no grid meter. A run took 13 to 16 CPU-minutes, and the other seeds and workloads of `scripts/simulate-workloads` were not run.
+
+| Workload | Setpoints | Response: p50, p90, p99, maximum (s) | Outside: p90, p99 (s) | Required |
+|---|---|---|---|---|
+| `churn`, seed 38101 | 100 | 0.15, 0.16, 0.23, 0.60 | 0.16, 0.23 | 1 s outside, but one seed does not show it |
+| `harsh`, seeds 38101 to 38103 | 300 | 0.16, 0.47, 2.59, 4.40 | 0.46, **2.33** | 1.6 s outside: **missed**, and no better than the 2.19 s of other seeds before |
+
+No run broke a rule. Eight setpoints of `harsh` are outside for over 1.6 s, and all are in restart waves:
+
+| Batches, relative to the setpoint | Setpoints |
+|---|---|
+| One from 0.04 to 0.11 s after it, during the flood | 3 |
+| Two that are 0.33 s apart, on both sides of it. No epoch finishes between them, so they have one hold | 2 |
+| One from 0.10 to 0.32 s before it, and another 0.8 to 1.2 s earlier. These should be dated, and are not traced | 3 |
+
+The first row alone is 1% of the setpoints. The second needs a gather that finishes despite a fault during it.
+
+On the 200 field-inverter seeds from 81000000, 27 fail, against 31 before and 23 on 0.3.0. The general campaign was not repeated; before, 6 of 400 failed and 92 broke a rule on a fault's cost.
+Of those, about 20 are the first setpoint with an absent site, 20 a calm response that takes just over the settling time, and 20 an error under an expected power of zero. The four of the last class that I read
+were crashes within an island, which the checker now counts as losses.
