@@ -31,6 +31,9 @@ The thresholds now follow from the membership digest, which all gateways share a
 Each figure can be safe by itself and not together. With steps of 20 points over the site count, the status's sustainable power and stored energy
 together gave a leaving site among 8 fast ones to 4.88 points, where the first alone gave 5.09. Below 9 sites the step is therefore twice as large, which gives 5.08.
 
+In `privacy audit --observer member --sites 60`, the figure left an error of 7.01 points, against 6.94 from the side of the mean alone.
+My first control added the true distance to the rounded figure, and stayed at 7.08: among 1,000 sites one step is 250 points of a site. The control is now not rounded.
+
 ## What went wrong
 
 - At first a site balanced only while an announcement said that the baseline runs. In an island no gateway says so, so a restarted site was idle, and the others
