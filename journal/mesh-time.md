@@ -74,7 +74,8 @@ the provisional era, the vote with its alarms, two new commands, and the lock.
 | One clock anchored the fleet | | It takes two, or a synchronized gateway. One gateway without a time service, beside sites without real-time clocks, now needs `fleet set-time` after a blackout |
 | `set-time` ended a limit with `--for` | An end in mesh time, which has no meaning in the next era | The duration counts from the later of two clocks, so one right clock suffices, and an error only lengthens it |
 
-The second rule cannot tell a renewal from a new command if its client was silent since before the step, and then signs within 0.1 s after the fleet time passes its sequence again.
+The second rule cannot tell a renewal from a new command if its client was silent since before the step, and then signs between 0.3 s before and 0.1 s after the fleet time passes its sequence again.
+A second model found two holes in the first version: a later anchor cleared the repeated range, and an emptied gateway took the verification from one peer that was cut off. It now needs a majority or most sites.
 
 ## Costs
 

@@ -149,17 +149,21 @@ impl Flood {
     }
 
     /// For a gateway that holds the command. What it has taken while it was cut off has superseded nothing.
-    /// A setpoint that was issued in this era has a rank of this era, or one that a gateway has verified.
-    pub fn confirm_newest_rank(&mut self, id: NodeId, voters: GatewaySet) {
-        let issue_era = (self.newest.as_ref()).map(|held| held.id.times.issued_at.get_era());
-        let era = self.get_time().map(MeshTime::get_era);
+    /// Most sites have the newest setpoint, and one that was issued in this era covers the ranks of earlier eras.
+    pub fn confirm_newest_rank(&mut self, id: NodeId, voters: GatewaySet, has_most_sites: bool) {
         let state = CommandState {
             confirmed_rank: self.get_newest_rank(),
             control: self.get_control(),
-            verified_era: (issue_era.filter(|_| issue_era == era))
-                .unwrap_or(self.ranks.state.verified_era),
+            ..self.ranks.state
         };
         self.ranks.merge_state(id, state, voters, self.get_time());
+        let issue_era = (self.newest.as_ref()).map(|held| held.id.times.issued_at.get_era());
+        if let Some(time) = self.get_time().filter(|time| time.is_established())
+            && has_most_sites
+            && issue_era == Some(time.get_era())
+        {
+            self.ranks.state.verified_era = time.get_era();
+        }
     }
 
     /// For a gateway. A manual setpoint counts while it is the newest, and for good once it is confirmed.

@@ -93,7 +93,9 @@ impl Ranks {
         if state.verified_era != 0 {
             self.witnesses.0 |= GatewaySet::from_iter([gateway]).0;
         }
-        if state.verified_era == era || self.witnesses.is_majority_of(voters) {
+        // One peer cannot replace a lost state, because it may have been cut off since its own verification.
+        let is_vouched_for = state.verified_era == era && self.state.verified_era != 0;
+        if is_vouched_for || self.witnesses.is_majority_of(voters) {
             self.state.verified_era = era;
         }
     }

@@ -122,7 +122,7 @@ impl FleetClock {
                 repeated_until: if reached_time > fleet_time {
                     reached_time
                 } else {
-                    FleetTime::default()
+                    newest.repeated_until
                 },
                 anchor_version: time.0.max(newest.anchor_version.saturating_add(1)),
                 ..anchor

@@ -168,7 +168,8 @@ impl Node {
             && now < lease.get_end()
         {
             let (id, voters) = (self.manifest.member.id, self.manifest.parameters.gateways);
-            self.command.flood.confirm_newest_rank(id, voters);
+            let has_most_sites = lease.counts_most_sites(&self.manifest.parameters);
+            (self.command.flood).confirm_newest_rank(id, voters, has_most_sites);
         }
     }
 

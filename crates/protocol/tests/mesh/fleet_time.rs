@@ -559,3 +559,37 @@ fn superseded_hold_does_not_return_after_a_blackout_with_an_empty_gateway_disk()
 fn superseded_hold_does_not_return_after_a_blackout_with_an_old_gateway_disk() {
     check_superseded_hold_after_a_blackout(false);
 }
+
+#[test]
+fn superseded_hold_does_not_return_if_the_disk_is_lost_before_the_blackout() {
+    let mut network = start_ring(6, 3);
+    let hold_rank = get_mesh_time(&network, 8).to_rank();
+    network.submit_setpoint(8, network.build_setpoint(hold_rank, 600_000, 10_000));
+    network.run_for(2.0);
+    network.partition(&[8]);
+    network.run_for(4.0);
+    let newer_rank = get_mesh_time(&network, 6).to_rank();
+    network.submit_setpoint(6, network.build_setpoint(newer_rank, -600_000, 10_000));
+    network.run_for(2.0);
+    network.blocked.clear();
+    network.partition(&[6, 8]);
+    network.machines[6].saved_clock = None;
+    reboot_hosts(&mut network, [6]);
+    network.run_for(10.0);
+    let states = [6, 7, 8].map(|index| network.hosts[index].node.get_command_state());
+    reboot_hosts(&mut network, 0..9);
+    network.hosts[7].is_paused = true;
+    for (index, state) in [6, 7, 8].into_iter().zip(states) {
+        network.hosts[index].node.restore_command_state(state);
+    }
+    network.blocked.clear();
+    network.run_for(10.0);
+    let renewal = Signed::new(
+        network.build_setpoint(hold_rank, 600_000, 10_000),
+        &OPERATOR,
+    );
+    let outcome = network.hosts[8].node.submit_setpoint(network.now, renewal);
+    network.run_for(2.0);
+    network.assert_power(0..6, 0);
+    assert_eq!(outcome, Err(SetpointError::UnverifiedRank));
+}

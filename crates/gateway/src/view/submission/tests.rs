@@ -186,12 +186,13 @@ fn later_command_wins_whichever_arrives_first_and_only_it_is_renewed() {
 fn only_the_newest_command_of_an_earlier_era_goes_on() {
     let stored_rank = MeshTime::from_era(ERA - 1).to_rank() + 5_000;
     let era_start_rank = MeshTime::from_era(ERA).to_rank();
-    for (sequence, verified_era, is_accepted) in [
-        (stored_rank - 1, ERA, false),
-        (stored_rank, ERA, true),
-        (stored_rank, ERA - 1, false),
-        (era_start_rank - 1, ERA, false),
-        (era_start_rank, ERA - 1, true),
+    let (stale, unavailable) = (RefusalCode::StaleSequence, RefusalCode::Unavailable);
+    for (sequence, verified_era, expected) in [
+        (stored_rank - 1, ERA, Some(stale)),
+        (stored_rank, ERA, None),
+        (stored_rank, ERA - 1, Some(unavailable)),
+        (era_start_rank - 1, ERA, Some(stale)),
+        (era_start_rank, ERA - 1, None),
     ] {
         let mut gateway = Gateway::start(ERA);
         gateway.node.restore_command_state(CommandState {
@@ -203,11 +204,7 @@ fn only_the_newest_command_of_an_earlier_era_goes_on() {
             sequence,
             ..gateway.build_setpoint(0)
         };
-        assert_eq!(
-            gateway.find_refusal(&setpoint).is_none(),
-            is_accepted,
-            "{sequence}"
-        );
+        assert_eq!(gateway.find_refusal(&setpoint), expected, "{sequence}");
     }
 }
 
@@ -533,4 +530,45 @@ fn delivery_needs_evidence_from_after_the_submission_and_every_unexpired_quorum(
         let delivery = context.check_delivery(&gateway.node, times[masks.len() - 1], NOW);
         assert_eq!(delivery, expected, "{masks:?} with {present_mask:b}");
     }
+}
+
+#[test]
+fn superseded_hold_stays_refused_after_a_step_back_and_a_later_step_forward() {
+    let mut gateway = Gateway::start(ERA);
+    gateway.handle_round(0b111, 0);
+    let sequence = (FLEET_TIME.0 - 10_000) * 1000;
+    assert_eq!(
+        gateway.find_refusal(&build_setpoint(sequence, FLEET_TIME.0)),
+        None
+    );
+    assert_eq!(gateway.find_refusal(&gateway.build_setpoint(4_000)), None);
+    assert_eq!(
+        gateway.set_fleet_time(0, FleetTime(FLEET_TIME.0 - 20_000)),
+        None
+    );
+    for _ in 0..25 {
+        gateway.now += Duration::from_secs(1);
+        gateway.node.handle_timeout(gateway.now);
+    }
+    gateway
+        .view
+        .synchronize_node(gateway.now, &gateway.node, FLEET_TIME);
+    let time_ms = FLEET_TIME.0 + 5_000;
+    assert_eq!(
+        gateway.find_refusal(&build_setpoint(sequence + 1, time_ms)),
+        Some(RefusalCode::StaleSequence)
+    );
+    gateway.handle_round(0b111, 0);
+    assert_eq!(gateway.set_fleet_time(0, FleetTime(time_ms + 3_000)), None);
+    gateway.now += Duration::from_secs(1);
+    gateway.node.handle_timeout(gateway.now);
+    gateway
+        .view
+        .synchronize_node(gateway.now, &gateway.node, FLEET_TIME);
+    assert!(
+        gateway
+            .find_refusal(&build_setpoint(sequence + 2, time_ms + 4_000))
+            .is_some(),
+        "the superseded hold is accepted"
+    );
 }
