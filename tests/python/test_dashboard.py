@@ -122,7 +122,7 @@ def test_lost_gateways_and_sites_are_shown_and_the_chart_outlasts_a_restart(
 
         fleet.run_command("fleet down")
         expect_state(page, "critical", "No connection to the gateway")
-        expect(page.locator(".stale-note")).to_have_text([re.compile("^Stale")] * 6)
+        expect(page.locator(".stale-note")).to_have_text([re.compile("^Stale")] * 8)
         assert not re.search(
             r"\d", page.inner_text("header") + page.inner_text(".tiles")
         )
