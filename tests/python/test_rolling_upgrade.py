@@ -26,6 +26,8 @@ RESPONSE_TIMEOUT_S = 1.0
 # The first step of the power dates the trace, and follows its command by at most this.
 MAX_DATING_ERROR_S = 0.5
 TOLERANCE = 0.01
+# The tolerance of a command of 0 W. An idle site still cancels the offset that it has estimated for its inverter.
+IDLE_TOLERANCE_W = 600
 
 
 @pytest.fixture(scope="module")
@@ -126,7 +128,8 @@ def activate_without_late_site(host: Host, test_build: Path) -> None:
     host.wait_for_new_intervals(sites)
     status = host.fetch_site_status(LATE_SITE)
     assert "protocol level 2" in status["outdated_reason"]
-    assert (status["manifest_revision"], status["battery_power_w"]) == (3, 0)
+    assert status["manifest_revision"] == 3
+    assert abs(status["battery_power_w"]) <= IDLE_TOLERANCE_W
     assert status["reachable_site_count"] == len(SITES)
     for counter in ("malformed_datagrams", "rejected_announcements"):
         assert status["counters"][counter] == 0
