@@ -398,9 +398,6 @@ matched to their successors by name, and only the clock's and the submission's s
 | Under a cap, the ramp time assumes that no inverter opposes the command | Accepted | It is wider than needed for a generous cap |
 | `circulation_cap` exempts reversals | Accepted: a new rule, with a documented limit | Near a fault the exemption lasts over 10 s, so reversals every 10 s or less with frequent faults are hardly judged. The report gives the excess in Wh |
 | `exact_sum` allows a ratio's knots a tenth of the tolerance | Accepted | The gathered total of the same epoch and all other lanes stay exact |
-
-The four wider allowances have since been narrowed, without a review. Offset levels need a cap below half of the ratings. An island is exempt only while it may hold a cap. Only
-a cap that cuts flows excuses a swing, until it must bind, or starts a deadline. Any cap still adds 20 s to P2's deadline, and each change restarts it.
 | `setpoint_order` compares ranks, and `setpoint_expiry` the true submission time | Accepted | The expiry is skipped for setpoints that the scenario's operator did not sign. The command campaign has its own rule for those |
 | `setpoint_followed` excuses a station under manual control | Accepted | `manual_control` judges that time. The quick seeds lost their exemption for wrong clocks, which is stricter |
 | Scenarios have a grid meter by default, and the takeover now uses it | **Easier than the reference conditions** | The workloads, `takeover_excess.rs` and half of the random fleets have none. Other tests of a takeover now run with it |
@@ -427,3 +424,54 @@ a cap that cuts flows excuses a swing, until it must bind, or starts a deadline.
 | The lattice's and the status seed's expected failures are gone | Accepted as **untested bugs** | Their seeds pass without a traced fix, and the known issues list both |
 | The bill of seed 73000363 is no longer a known issue | Accepted | It has a clock skew, fails at `df7d0591` and passes at `5bcb80e1` |
 | The store's tests | Accepted | They follow its segments. The test of page headers lost its scan with that function |
+
+## From `f77484fb` to `139f46c3`
+
+This review is by a model that wrote none of the changes; no person has reviewed them. It read the diffs and compared the tests by name. It ran no test and no mutant, only five
+small simulations with a build of `6fad2b52`. The meter and the adjustments have [their own review](adjustments-review.md). Most unit tests inside `src` were compared by name only.
+
+### Checkers
+
+| Change | Verdict | Reason |
+|---|---|---|
+| With zones, P2's dispatcher keeps the envelopes of a period's first second | **Looser: the deadline can be infinite** | A site that returns after over 15 s has an envelope of 0 W then, for the whole period. With 20 sites in a zone whose limit never binds, 4 were killed for 20 s: the dispatcher had no time, against 19.5 s without the zone and 14.5 s after a kill of 10 s. By the code, a raised limit keeps its old value and a new gateway majority's wait never ends. The period should end when the envelopes have grown |
+| With zones, P2 uses offset levels and exempts islands | **Wider than P2**, and stated in the promises | Any zone earns both, even without a limit, and each change of a limit restarts the deadline |
+| With zones, expected power is a range | Accepted | It spans the static envelopes and the maximum flow, so only the test against a linear program checks that envelopes pass on. The checker reserves 0.15% of a field inverter's rating, and the manual 0.1% |
+| Each row of `zone_limits.csv` with a power starts a deadline of `power_tolerance` | **Wider than P1** | A raise, and a limit that does not bind, count too. Caps have just lost that allowance |
+| `zone_limits` | New; **allows more than "no zone above its limit"**, as the manual says | With field inverters, a limit counts as at least 0.1% of the ratings. It excuses an offset, up to 0.5% of a rating, if the battery is one-directional or within 1.8 points of the opposite end, which no setpoint can cancel. It also does so for any fault that names the site, even packet loss, plus 10 s and the stop time, which is wider than needed. Gain errors are not excused |
+| The allowances under a cap | **Stricter** | Offset levels need a cap below half of the ratings. An island is exempt only while it may hold a cap. Only a cap that cuts flows excuses a swing, for 3 s in a calm fleet, or starts a deadline. Any cap still adds 20 s to P2's deadline, and each change restarts it |
+| A kill or pause within an island is a loss | **Looser**, and within P1 | It allows those sites' net power until that fault's deadline, and no share of the command. P1 grants lost sites that. A test bounds it |
+| An announced step counts from 0.25 s before its time | Accepted: new | A lag of 50 ms needs 0.23 s to come within 1%. The response figure counts from the early start. `announced_steps` skips field inverters, slow links and 10 s after a fault |
+| Status near a fault may give any sum of past layers | Accepted | It applies only with a baseline, and matches the allowance for past setpoints |
+| `overridden_offset` | New; **covers less than "while it holds"** | It judges only a hold's first 10 s, and nothing after any kill. `offset_ends_held_setpoint.py` is the known issue beyond that |
+| The command campaign's other rules | As strict for plain setpoints | In half of the seeds, about half of the setpoints are now offsets, so a quarter fewer plain ones are tried |
+| `mean_use` compares with each component's mean | Accepted | The fleet's mean was wrong for an island. The bounds and the sample count are the same |
+
+### Tests
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `replacing_every_link_*` exempts `neighbor_counterparties` | **Hides a bug** | Its comment blames the scenario's links, but the rule uses only their number. With 40 sites, 18 links that move at 19 s leave a record of 51.6 kWh with the pool, against P3's 5 kWh. At 12 s the rule passes. The test's own check asks for 90% of the links instead of 99%, and bounds no record with the pool |
+| The hostile neighbor's test has seed 61 instead of 1 | **A seed changed after a failure** | The assertions are the same, and seed 1 found no level: 29 of 30 trials isolated the target. But `privacy audit --observer hostile` still defaults to seed 1. At the stated 2 in 60, about two thirds of all seeds fail. The attack should repeat until it isolates its target |
+| The stored figure's control is the true distance | **Looser: it can hardly fail** | It had missed its goal, at 7.08 points. It no longer reads the figure, so it tests only the regression |
+| An outdated site may have 600 W in the rolling upgrade | **Looser**: it was exactly 0 W | One site gets the whole fleet's tolerance floor |
+| `wall_clocks_that_a_blackout_has_reset_do_not_vote` | **Looser, by design** | Its case of one unsynchronized gateway is gone. That fleet [now needs `fleet set-time`](mesh-time.md#after-the-review) |
+| The cold-storage script is deleted | **Slightly looser** | `rebuilt_log_serves_a_period_without_the_segments_of_the_earlier_ones` has its story in memory, without `ledger close` or real files |
+| The pool's test waits for any archived segment | **Slightly looser** | It waited for period 0. Its checks of the receipts are the same |
+| `change_of_a_link_keeps_the_sums_for_an_audit` | As strict | It replaces a link instead of removing it, and asserts both lists of peers |
+| The cases of `ratio_lanes` use knot 5 instead of 6 | Stricter | The outer knots are now the gathered ones. The cases are 4% from the bound instead of 10% |
+| Two expected failures on mobile links | As strict, on **other workloads** | They try 23 and 30 seeds instead of 4, one with two crashes a second and one with only a partition. No test runs their former cases, which passed without a fix of the bug |
+| `long_mesh_goes_to_zero_without_a_swing` | Stricter | It must pass, at six phases |
+| `repeated_outages_*`, `balancing_island_returns_over_mobile_links` | Unchanged | Both failed in between. The first was fixed in the links' code. The second's bug is a known issue without an expected failure |
+
+### Known issues
+
+Every name in the table matches an expected failure or a script, and every expected failure in Rust is listed. The row of the zones' random faults has only a seed, and one on privacy has no test.
+Each struck issue has a test that must pass. These are narrower than their story:
+
+| Struck issue | What remains |
+|---|---|
+| A reversed meter under a balanced load; a register that counts too fast, or up to an eighth wrong | They are marked, and exact or within 3% only after the owner's request |
+| `limit --for` and `fleet set-time` | A unit test covers the choice of the clock. A step back can still lengthen the limit |
+| Ratios that were 8.6 points off | Only the first 46 s were measured again, in which 2 samples remain. Their cause is inferred |
+| A lost ramp-limited inverter | Its test passes. The remaining case shares the general `inverters_stay_within_the_commands` |
