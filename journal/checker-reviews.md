@@ -428,7 +428,7 @@ matched to their successors by name, and only the clock's and the submission's s
 ## From `f77484fb` to `139f46c3`
 
 This review is by a model that wrote none of the changes; no person has reviewed them. It read the diffs and compared the tests by name. It ran no test and no mutant, only five
-small simulations with a build of `6fad2b52`. The meter and the adjustments have [their own review](adjustments-review.md). Most unit tests inside `src` were compared by name only.
+small simulations with a release build of that day. The meter and the adjustments have [their own review](adjustments-review.md). Most unit tests inside `src` were compared by name only.
 
 ### Checkers
 
@@ -454,7 +454,8 @@ small simulations with a build of `6fad2b52`. The meter and the adjustments have
 | `replacing_every_link_*` exempts `neighbor_counterparties` | **Hides a bug** | Its comment blames the scenario's links, but the rule uses only their number. With 40 sites, 18 links that move at 19 s leave a record of 51.6 kWh with the pool, against P3's 5 kWh. At 12 s the rule passes. The test's own check asks for 90% of the links instead of 99%, and bounds no record with the pool |
 | The hostile neighbor's test has seed 61 instead of 1 | **A seed changed after a failure** | The assertions are the same, and seed 1 found no level: 29 of 30 trials isolated the target. But `privacy audit --observer hostile` still defaults to seed 1. At the stated 2 in 60, about two thirds of all seeds fail. The attack should repeat until it isolates its target |
 | The stored figure's control is the true distance | **Looser: it can hardly fail** | It had missed its goal, at 7.08 points. It no longer reads the figure, so it tests only the regression |
-| An outdated site may have 600 W in the rolling upgrade | **Looser**: it was exactly 0 W | One site gets the whole fleet's tolerance floor |
+| An outdated site may have 600 W in the rolling upgrade | **Looser**: it was exactly 0 W | One run had -61 W. Except under a stop, a site writes the setpoint that cancels its estimated offset, so an exact 0 W was wrong to expect. That cause fits the code, but was not traced in that run. One site now gets the floor of all six, of which its share is 100 W |
+| The dashboard has 8 stale notes instead of 6 | As strict | The page has 8 |
 | `wall_clocks_that_a_blackout_has_reset_do_not_vote` | **Looser, by design** | Its case of one unsynchronized gateway is gone. That fleet [now needs `fleet set-time`](mesh-time.md#after-the-review) |
 | The cold-storage script is deleted | **Slightly looser** | `rebuilt_log_serves_a_period_without_the_segments_of_the_earlier_ones` has its story in memory, without `ledger close` or real files |
 | The pool's test waits for any archived segment | **Slightly looser** | It waited for period 0. Its checks of the receipts are the same |
