@@ -143,6 +143,7 @@ of its day; [the manual](../README.md#documentation) describes the present. [bug
 - [Review of the takeover](takeover-review.md)
 - [Review of the meter and the adjustments](adjustments-review.md)
 - [Review of the schedule and the layers](schedule-review.md)
+- [Review of the mesh's repair and growth](mesh-repair-review.md)
 - [Review of the causal stops](causal-stops-review.md)
 - [Review of settlement's transport and of wire version 4](transport-and-envelope-review.md)
 - [Review of the gateways' settlement storage](settlement-storage-review.md)

@@ -1,12 +1,13 @@
 //! `nexbridge fleet relink`.
 
-use super::change::{ChangeOptions, commit_live_change};
+use super::change::{ChangeOptions, commit_live_change, publish_signed_revisions};
 use super::format_list;
 use super::live_state::{fetch_live_state, load_live_state};
 use anyhow::{Context, Result};
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::{Change, LinkChanges, plan_repair};
+use nexbridge_fleet::topology::LiveState;
 use nexbridge_tables::{Link, read_links};
 use nexbridge_types::{Manifest, NodeId};
 use std::collections::BTreeSet;
@@ -60,6 +61,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     if changes.is_empty() {
         println!("No link is to change, so nothing was signed.");
+        // An interrupted run may have signed the changes without publishing them.
+        if !arguments.dry_run && !options.no_publish {
+            publish_signed_revisions(&mut authority, &options.connection)?;
+        }
         return Ok(());
     }
     let format_links = |links: &BTreeSet<Link>| {
@@ -72,6 +77,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     println!("Add:     {}", format_links(&changes.added));
     println!("Remove:  {}", format_links(&changes.removed));
+    warn_about_key_shares(&changes, authority.get_live_state());
     // No part is signed unless the whole is valid.
     Change::Relink(changes.clone())
         .derive_live_manifest(authority.get_manifest(), authority.get_live_state())?;
@@ -81,6 +87,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A running site gives its new neighbors replicas and key shares, but a stopped one cannot.
+fn warn_about_key_shares(changes: &LinkChanges, live: &LiveState) {
+    let links = changes.removed.iter().filter(|link| !link.1.is_gateway());
+    let ends = links.flat_map(|&(a, b)| [a, b]);
+    let stopped_sites = BTreeSet::from_iter(ends.filter(|id| !live.is_running(*id)));
+    if !stopped_sites.is_empty() {
+        eprintln!(
+            "warning: unreachable sites that lose a neighbor, and with it a key share: {}. One that has also lost its \
+             disk and its key cannot continue its bill",
+            format_list(stopped_sites.iter())
+        );
+    }
 }
 
 fn plan_live_repair(authority: &mut Authority, options: &ChangeOptions) -> Result<LinkChanges> {

@@ -114,6 +114,53 @@ fn new_address_or_host_name_brings_back_a_site_without_a_new_key() {
 }
 
 #[test]
+fn repeated_relink_publishes_the_revision_that_no_gateway_has_accepted() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    let pairs = (0..5).flat_map(|a| (a + 1..5).map(move |b| (a, b)));
+    let rows = String::from_iter(pairs.skip(1).map(|(a, b)| format!("{a},{b}\n")));
+    std::fs::write(fleet.get_path("new.csv"), format!("site_a,site_b\n{rows}")).unwrap();
+    let url = format!("http://127.0.0.1:{}", fleet.first_port);
+    let command = &format!("fleet relink --links new.csv --url {url}");
+    assert_contains(
+        &fleet.run(&format!("{command} --no-publish")),
+        &["Signed revision 2"],
+    );
+    // No gateway runs, so only a command that omits the publication succeeds.
+    fleet.run(&format!("{command} --dry-run"));
+    fleet.run(&format!("{command} --no-publish"));
+    fleet.assert_refused(
+        command,
+        "revision 2 is saved, but no gateway has accepted it",
+    );
+    fleet.run("fleet up");
+    assert_contains(&fleet.run(command), &["has stored revision 2"]);
+}
+
+#[test]
+fn relink_warns_that_a_stopped_site_loses_a_key_share() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    fleet.run("fleet up");
+    fleet.stop_process("0");
+    wait_for_mesh(&fleet, "site 0 is unreachable", |mesh| {
+        mesh.unreachable_site_ids == [0] && mesh.stranded_site_ids.is_empty()
+    });
+    // The gateway may not hold the command yet, and every site then counts as live.
+    wait_until("the relink names site 0", || {
+        (fleet.run("fleet relink --remove 0-1 2-3 --dry-run")).contains("a key share: 1 (0).")
+    });
+}
+
+#[test]
+fn request_with_a_byte_order_mark_and_crlf_is_enrolled() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    fleet.run(&format!("site init requests --id 7 {RATINGS}"));
+    let path = fleet.get_path("requests/7.enrollment");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    assert_contains(&fleet.run("fleet add requests --no-publish"), &["6 sites"]);
+}
+
+#[test]
 fn any_of_many_new_sites_joins_and_the_others_are_pending() {
     let fleet = TestFleet::create(5, "--gateways 1");
     fleet.run("fleet up");

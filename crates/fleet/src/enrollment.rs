@@ -127,6 +127,8 @@ pub(crate) fn validate_request(member: &Member) -> Result<()> {
 /// Verifies the request's signature and returns the entry for the manifest.
 pub fn read_enrollment(path: &Path) -> Result<Member> {
     ENROLLMENT.read_file(path, |content| {
+        // An editor may have added a byte order mark.
+        let content = content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(content);
         // The newline replaces the header, so that a parse error has the file's line number.
         let document: Document = serde_json::from_slice(&[b"\n", ENROLLMENT.strip_header(content)?].concat())?;
         let keys = PublicKeys { signing: SignerKey(document.signing_key), link: document.link_key };

@@ -123,6 +123,29 @@ fn repair_keeps_a_dead_link_that_it_cannot_replace_and_those_of_an_excluded_site
 }
 
 #[test]
+#[should_panic(expected = "which an earlier repair has found dead")]
+fn known_issue_repair_avoids_the_pairs_that_were_dead() {
+    let (mut manifest, mut dead_pairs) = (build_manifest(12), BTreeSet::new());
+    let site = NodeId(0);
+    // Site 0 has 11 possible peers, so four working ones remain.
+    for _ in 0..7 {
+        let peer = list_link_peers(&manifest.links, site).next().unwrap();
+        dead_pairs.insert((site, peer));
+        let live = LiveState {
+            dead_links: [(site, peer)].into(),
+            ..LiveState::default()
+        };
+        manifest = repair_mesh(&manifest, &live).0;
+        for link in &manifest.links {
+            assert!(
+                !dead_pairs.contains(link) || live.dead_links.contains(link),
+                "the repair adds {link:?}, which an earlier repair has found dead"
+            );
+        }
+    }
+}
+
+#[test]
 fn each_of_200_new_sites_links_to_two_of_20_live_ones_until_a_repair_spreads_the_links() {
     for batch_size in [200, 1] {
         let (mut manifest, mut live) = (build_manifest(20), LiveState::default());
@@ -244,6 +267,30 @@ fn relink_that_cannot_work_or_that_cuts_a_site_off_is_refused() {
     assert_error(relink(&[(3, 8)], &[(4, 5)]), "would split the working mesh");
     let new = relink(&[(3, 7)], &[(4, 5), (0, 1)]).unwrap();
     assert_eq!(new.links.len(), manifest.links.len() - 1);
+}
+
+#[test]
+fn relink_that_cuts_an_absent_site_off_is_refused() {
+    // Two complete graphs of five sites, which link 4-5 joins.
+    let pairs = (0..10).flat_map(|a| (a + 1..a / 5 * 5 + 5).map(move |b| (a, b)));
+    let links = build_links(&Vec::from_iter(pairs.chain([(4, 5)])));
+    let specification = build_specification(10, Some(links.into_iter().collect()));
+    let fleet = specification.generate_fleet(|id| Some(get_address(id)));
+    let manifest = fleet.unwrap().manifest;
+    let live = LiveState {
+        absent_sites: [NodeId(0), NodeId(5)].into(),
+        ..LiveState::default()
+    };
+    let relink = |added: &[_], removed: &[_]| {
+        let (added, removed) = (build_links(added), build_links(removed));
+        Change::Relink(LinkChanges { added, removed }).derive_live_manifest(&manifest, &live)
+    };
+    let links = [(0, 1), (0, 2), (0, 3), (0, 4)];
+    assert_error(relink(&[], &links[..3]), "site 0 would keep a single link");
+    assert_error(relink(&[], &links), "would split the mesh");
+    assert_error(relink(&[], &[(4, 5)]), "would split the mesh");
+    relink(&[], &links[..2]).unwrap();
+    relink(&[(0, 6), (0, 7)], &links).unwrap();
 }
 
 #[test]

@@ -123,7 +123,37 @@ pub(super) fn apply_link_changes(
     new.links.retain(|link| !changes.removed.contains(link));
     new.links.extend(added);
     new.links.sort_unstable();
-    check_working_links(old, new, changes, live)
+    check_working_links(old, new, changes, live)?;
+    check_listed_links(new, changes)
+}
+
+/// Like [`check_working_links`], for the time when the absent sites and the dead links have returned.
+fn check_listed_links(new: &Manifest, changes: &LinkChanges) -> Result<()> {
+    let graph = build_graph(new)?;
+    let component_indexes = graph.find_separations().list_component_indexes();
+    let mut removed = changes.removed.clone();
+    // A repair must be able to remove a link that can never work.
+    for (link, _) in list_impossible_links(new, &Vec::from_iter(removed.iter().copied())) {
+        removed.remove(&link);
+    }
+    for (a, b) in removed {
+        let (Some(first), Some(second)) = (graph.find_vertex(a), graph.find_vertex(b)) else {
+            continue;
+        };
+        ensure!(
+            component_indexes[first] == component_indexes[second],
+            "the removal of link {a}-{b} would split the mesh; add another link in the same command, \
+             or remove a site with `nexbridge fleet retire`"
+        );
+        for (id, vertex) in [(a, first), (b, second)] {
+            ensure!(
+                graph.get_degree(vertex) > 1,
+                "site {id} would keep a single link, whose peer could read its power and position; \
+                 add another link in the same command"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Fails if the removal of working links would cut a live node off, or reveal a site's values to its only neighbor.

@@ -466,6 +466,26 @@ fn neighbors_that_never_start_evict_no_key_shares() {
 }
 
 #[test]
+#[should_panic(expected = "the period has no amount")]
+fn known_issue_relink_of_an_absent_site_keeps_its_key_shares() {
+    for is_link_removed in [false, true] {
+        let mut fleet = Fleet::start();
+        fleet.run_until(27.0);
+        fleet.sites[1].machine = None;
+        if is_link_removed {
+            let removed = (NodeId(1), NodeId(2));
+            fleet.revise_manifest(|manifest| manifest.links.retain(|link| *link != removed));
+        }
+        change_key(&mut fleet, 1);
+        fleet.wipe_site(1);
+        fleet.run_until(60.0);
+        let amount_count = list_period_amounts(&fleet, 1).len();
+        assert!(is_link_removed || amount_count == 1, "the control fails");
+        assert_eq!(amount_count, 1, "the period has no amount");
+    }
+}
+
+#[test]
 fn emptied_site_states_from_which_interval_it_has_continued_its_receipts() {
     let mut fleet = Fleet::start();
     fleet.run_until(27.0);
