@@ -25,7 +25,7 @@ pub enum SiteState {
     Drained,
     /// Drained, but no reading has shown the battery idle.
     UnmeteredDrained,
-    /// A neighbor's report of a site whose battery was out of service without a watchdog, as under local control.
+    /// A neighbor's report of a site whose battery had no watchdog, under local control or before its first entry into service.
     OfflineUncontrolled,
 }
 

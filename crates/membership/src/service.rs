@@ -325,6 +325,9 @@ impl Service for MembershipService {
             ServiceEvent::Round(report) => self.handle_round(now, report),
             ServiceEvent::Battery(reading) => {
                 self.has_read_battery |= reading.is_some();
+                if let Some(reading) = reading {
+                    self.state.set_local_control(reading.is_under_local_control);
+                }
                 let is_meter_frozen = self.shared_state.lock_state().is_meter_frozen;
                 self.state
                     .handle_poll(reading.is_some() && !is_meter_frozen);

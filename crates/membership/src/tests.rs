@@ -388,9 +388,17 @@ fn neighbors_report_a_battery_that_lost_its_watchdog_just_before_its_site_stoppe
         mesh.nodes.get_mut(id).unwrap().is_in_service = false;
     }
     mesh.advance_time(10_000);
-    handles[0].set_watchdog_timeout(None);
-    handles[1].set_watchdog_timeout(None);
+    for (id, handle) in ids.iter().zip(&handles).take(2) {
+        handle.set_watchdog_timeout(None);
+        let reading = nexbridge_types::BatteryReading {
+            is_operating: false,
+            is_under_local_control: true,
+            ..Default::default()
+        };
+        mesh.deliver_event(*id, ServiceEvent::Battery(Some(reading)));
+    }
     mesh.advance_time(500);
+    mesh.deliver_event(ids[1], ServiceEvent::Battery(Some(Default::default())));
     handles[1].set_watchdog_timeout(timeout);
     mesh.advance_time(1_000);
     ids.iter().for_each(|id| mesh.set_side(*id, None));
@@ -402,6 +410,26 @@ fn neighbors_report_a_battery_that_lost_its_watchdog_just_before_its_site_stoppe
         SiteState::Offline,
     ];
     assert_eq!(ids.map(|id| list[&id]), expected);
+}
+
+/// The charge level decides when such a battery loses its watchdog and leaves service.
+#[test]
+fn battery_that_ignores_its_setpoint_causes_no_notice() {
+    let count_sent_bytes = |is_ignoring: bool| {
+        let mut mesh = Mesh::new(20, 2);
+        let id = NodeId(5);
+        let handle = mesh.nodes[&id].service.get_state_handle();
+        handle.set_watchdog_timeout(Some(Duration::from_secs(2)));
+        mesh.deliver_event(id, ServiceEvent::Battery(Some(Default::default())));
+        mesh.advance_time(10_000);
+        if is_ignoring {
+            handle.set_watchdog_timeout(None);
+            mesh.nodes.get_mut(&id).unwrap().is_in_service = false;
+        }
+        mesh.advance_time(2_000);
+        mesh.nodes[&id].sent_byte_count
+    };
+    assert_eq!(count_sent_bytes(true), count_sent_bytes(false));
 }
 
 #[test]
