@@ -3,7 +3,9 @@
 use anyhow::Context;
 use nexbridge_battery_simulator::control::{Command, Event};
 use nexbridge_battery_simulator::{BatteryServer, Session, TraceOptions};
+use nexbridge_node::list_termination_signals;
 use nexbridge_types::Power;
+use signal_hook::iterator::Signals;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -32,7 +34,7 @@ pub struct Arguments {
     /// Whole seconds between the rows of one site in batteries.csv
     #[arg(long, value_name = "SECONDS", default_value = "1")]
     trace_interval: NonZeroU32,
-    /// Save charge and meters to this file every second, and resume from it if it exists
+    /// Save charge and meters to this file every second and at exit, and resume from it if it exists
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
     /// Maximum number of server threads; each port is served by one
@@ -66,25 +68,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         row_interval_s: arguments.trace_interval,
     });
     let session = Session::new(&server, trace_options, arguments.state)?;
+    let (sender, receiver) = mpsc::sync_channel(COMMAND_QUEUE_LENGTH);
+    if !arguments.control {
+        finish_on_signal(sender.clone())?;
+    }
     let offset = Power((arguments.grid_meter_offset * 1e6) as i64);
     print_event(&Event::Ready {
         devices: server.get_devices().to_vec(),
         grid_meter: server.start_grid_meter(arguments.listen.ip(), &sites, offset)?,
     })?;
 
-    let (sender, receiver) = mpsc::sync_channel(COMMAND_QUEUE_LENGTH);
-    if !arguments.control {
+    let reader = if arguments.control {
+        Some(thread::spawn(move || read_commands(&sender)))
+    } else {
         let origin_unix_us = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
         sender.send(Command::Start {
             origin_unix_us,
             duration_s: None,
             settlement_interval_s: None,
         })?;
-    }
-    // Without --control, `sender` stays alive here, and the session runs until a signal.
-    let reader = if arguments.control {
-        Some(thread::spawn(move || read_commands(&sender)))
-    } else {
         None
     };
     let violations = session.run(&receiver)?;
@@ -93,6 +95,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     print_event(&Event::Finished { violations })?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Sends `Finish` at the first termination signal, so that the session completes its traces and its state file.
+fn finish_on_signal(sender: SyncSender<Command>) -> anyhow::Result<()> {
+    let mut signals = Signals::new(list_termination_signals())?;
+    thread::spawn(move || {
+        signals.forever().next();
+        sender.send(Command::Finish)
+    });
+    Ok(())
 }
 
 /// Forwards commands up to `Finish`, the end of the input or the first invalid line.

@@ -1,7 +1,8 @@
 //! A site's history survives a corrupt ledger, an old backup and an empty data directory.
 
-use super::compute_amounts;
+use super::{BATTERY_STATE_NAME, compute_amounts};
 use crate::harness::{TestFleet, assert_contains, wait_until};
+use nexbridge_fleet::host::BATTERY_PROCESS_NAME;
 use std::fs;
 
 const SITES: [u32; 4] = [0, 1, 2, 3];
@@ -65,4 +66,23 @@ fn saved_records_and_metered_energy_survive_the_loss_of_three_ledgers() {
     let interval = saved[0].last().unwrap().split(',').nth(2).unwrap();
     let findings = fleet.run(&format!("{verify} fleet/data/2 --interval {interval}"));
     assert_contains(&findings, &["sites: 4", "their sum: 0 Wh, problems: 0"]);
+}
+
+/// A site stores its last reading when it stops. An older state file would make the registers step back from it.
+#[test]
+fn fleet_down_saves_the_final_state_of_the_battery_simulator() {
+    let fleet = TestFleet::create(4, "");
+    fleet.keep_battery_state();
+    fleet.run("fleet up");
+    let state_path = fleet.get_path(BATTERY_STATE_NAME);
+    wait_until("the simulator has saved its state", || state_path.exists());
+    // SIGSTOP prevents a periodic save before `fleet down`.
+    fleet.send_signal(BATTERY_PROCESS_NAME, "STOP");
+    fs::remove_file(&state_path).unwrap();
+
+    fleet.run("fleet down");
+    let log_path = fleet.get_directory().get_log_path(BATTERY_PROCESS_NAME);
+    let log = fs::read_to_string(log_path).unwrap();
+    assert_contains(&log, &[r#""event":"finished""#]);
+    assert_eq!(fleet.read_meters().len(), 4);
 }

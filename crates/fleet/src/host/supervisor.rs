@@ -1,6 +1,6 @@
 //! Keeps the running processes equal to `launch.json`, and restarts those that exit.
 
-use super::plan::{HostPlan, Program};
+use super::plan::{BATTERY_PROCESS_NAME, HostPlan, Program};
 use crate::files::replace_volatile_file;
 use crate::{FleetDirectory, ProcessSet, Signal, raise_file_limit};
 use anyhow::{Context, Result, bail, ensure};
@@ -24,6 +24,8 @@ const STARTUP_PERIOD: Duration = Duration::from_secs(1);
 pub(super) const DRAIN_TIMEOUT: Duration = Duration::from_secs(70);
 /// After SIGINT, a node stops without draining.
 pub(super) const INTERRUPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// After SIGINT, the battery simulator writes its traces and its state file.
+const BATTERY_INTERRUPT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The restart delay doubles up to this, and resets once a process has run this long.
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
@@ -116,6 +118,8 @@ pub fn run_supervisor(
         .map(|node| node.0.to_string())
         .collect();
     supervisor.processes.terminate(&nodes, INTERRUPT_TIMEOUT);
+    // After SIGKILL, the simulator's state file could be older than the sites' last readings.
+    (supervisor.processes).terminate(&[BATTERY_PROCESS_NAME.into()], BATTERY_INTERRUPT_TIMEOUT);
     Ok(())
 }
 
