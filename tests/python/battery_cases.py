@@ -95,7 +95,8 @@ def check_separate_meter(fleet: BatteryFleet) -> None:
     )
     fleet.commission_fleet()
     follow_reversal(fleet)
-    assert "warning" not in fleet.fetch_status(0)
+    status = fleet.fetch_status(0)
+    assert "warning" not in status, status
 
 
 def check_write_rate_and_heartbeat(fleet: BatteryFleet) -> None:

@@ -75,6 +75,8 @@ pub struct Meter {
     has_fallen_to_zero: bool,
     /// Whether the power readings have contradicted the newest count.
     is_contradicted: bool,
+    /// Whether the registers work, but their directions are not known yet.
+    is_orientation_pending: bool,
 }
 
 impl Meter {
@@ -93,6 +95,7 @@ impl Meter {
             refresh_period_ms: u64::from(sample.refresh_period_s) * 1_000,
             has_fallen_to_zero: false,
             is_contradicted: false,
+            is_orientation_pending: false,
         }
     }
 
@@ -112,8 +115,9 @@ impl Meter {
     }
 
     pub fn find_fault(&self) -> Option<MeterFault> {
-        let has_outage = (self.registers.iter())
-            .any(|register| register.state.estimated_wh > 0 || register.state.has_jumped);
+        let has_outage = !self.is_orientation_pending
+            && (self.registers.iter())
+                .any(|register| register.state.estimated_wh > 0 || register.state.has_jumped);
         (self.is_contradicted.then_some(MeterFault::Discrepancy))
             .or(has_outage.then_some(MeterFault::Outage))
     }
@@ -208,7 +212,9 @@ impl Meter {
             let [first, second] = &mut self.registers;
             std::mem::swap(&mut first.state.value_wh, &mut second.state.value_wh);
         }
-        if is_negated && orientation == Orientation::Configured && !is_replaced {
+        let is_unknown = is_negated && orientation == Orientation::Configured && !is_replaced;
+        self.is_orientation_pending = is_unknown && values_wh != [0, 0];
+        if is_unknown {
             return [0, 0];
         }
         values_wh.rotate_left(orientation.is_exchanged().into());
