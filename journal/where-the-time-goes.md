@@ -253,3 +253,7 @@ A tenth of the sites is killed at 106 s, a fifth of the machines is cut off at 1
 **The gateways keep up, so the rig had measured itself. The machines mostly wait, and it is the tail.** A host has 0.52% of a reversal and the tolerance is 0.5% of it, so the second slowest of 192 hosts decides
 the response. Twenty had over 30% of their time stolen. One was saturated throughout, and had all late saves and nearly all unmatched links. An epoch waits for the slowest site, so the takeover
 and the status were seconds late, and status omitted up to 250 running sites. The setpoint 0.8 s after the first interval's end was 0.25 s late on all hosts, because every site does that work at once.
+
+### With epochs that tolerate stragglers
+
+**Question.** Do [the changes for starved hosts](stragglers.md) and a period of 1 s keep the promises at that size, also when the log's leader is lost? The simulator has no processor limit. The cluster is the same size.
