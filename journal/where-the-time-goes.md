@@ -257,3 +257,5 @@ and the status were seconds late, and status omitted up to 250 running sites. Th
 ### With epochs that tolerate stragglers
 
 **Question.** Do [the changes for starved hosts](stragglers.md) and a period of 1 s keep the promises at that size, also when the log's leader is lost? The simulator has no processor limit. The cluster is the same size.
+
+That run collapsed. **Question.** Which change has caused that? One machine has neither the tunnels nor hosts of unequal speed. The smallest cluster with the same density and several slow hosts has 12,000 sites on 24 machines.
