@@ -259,3 +259,5 @@ and the status were seconds late, and status omitted up to 250 running sites. Th
 **Question.** Do [the changes for starved hosts](stragglers.md) and a period of 1 s keep the promises at that size, also when the log's leader is lost? The simulator has no processor limit. The cluster is the same size.
 
 That run collapsed. **Question.** Which change has caused that? One machine has neither the tunnels nor hosts of unequal speed. The smallest cluster with the same density and several slow hosts has 12,000 sites on 24 machines.
+
+That size did not collapse. **Question.** Is the collapse gone at 100,000 sites, now that the shorter timeouts and the cap on the period are reverted?
