@@ -261,3 +261,7 @@ and the status were seconds late, and status omitted up to 250 running sites. Th
 That run collapsed. **Question.** Which change has caused that? One machine has neither the tunnels nor hosts of unequal speed. The smallest cluster with the same density and several slow hosts has 12,000 sites on 24 machines.
 
 That size did not collapse. **Question.** Is the collapse gone at 100,000 sites, now that the shorter timeouts and the cap on the period are reverted?
+
+## 4,000 sites with pooled evidence of losses
+
+**Question.** Gateways now date a loss together, and the links, zones and schedules have changed the protocol. What do `churn` and `dense` take on real machines now? The cluster is that of the first table.
