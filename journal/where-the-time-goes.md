@@ -260,7 +260,42 @@ and the status were seconds late, and status omitted up to 250 running sites. Th
 
 That run collapsed. **Question.** Which change has caused that? One machine has neither the tunnels nor hosts of unequal speed. The smallest cluster with the same density and several slow hosts has 12,000 sites on 24 machines.
 
-That size did not collapse. **Question.** Is the collapse gone at 100,000 sites, now that the shorter timeouts and the cap on the period are reverted?
+| 12,000 sites, one run of 20 setpoints each, in this order | `f77484fb` | Before those changes | With them |
+|---|---|---|---|
+| Datagrams per site and second: before and during a settlement | 18, 23 | 16, 20 | 16, 17 |
+| An epoch's duration: median, p90 (s) | 0.81, 1.68 | 1.14, 1.88 | 0.74, 0.90 |
+| Response: p50, slowest (s) | 0.32, 2.90 | 0.34, 1.10 | 0.28, 0.44 |
+
+That size did not collapse, and the changes helped there. In the simulator they added 27% to the datagrams once all hosts stalled.
+**Question.** Is the collapse gone at 100,000 sites, now that the shorter timeouts and the cap on the period are reverted?
+
+Both runs have seed 47202, a period of 1 s and link-time optimization. The gateway that had sent the most in the first settlement, taken for the log's leader, is paused for 20 s from 9 s into the second.
+**Each run had other machines,** so no difference is a change's own. Some machines of the second were of an older type, and one gateway of the third had 53% of its time stolen in the first settlement.
+
+| Times in seconds | `5c275474`, with the changes | `8b6e1e92`, without |
+|---|---|---|
+| Response over all 66 setpoints: p50, p90, slowest | 1.77, 60, **78** | 0.67, 1.96, **8.96** |
+| A host's power starts to move: half, 90% and all of the hosts, p50 of the setpoints | 0.14, 0.15, 0.35 | 0.15, 0.17, 0.37 |
+| It has made half of its step | 0.20, 0.22, 0.71 | 0.22, 0.28, 0.68 |
+| It has made 90% of its step | 0.26, 0.30, 2.03 | 0.28, 0.39, 1.47 |
+| Cores: programs, kernel, interrupts, disk, stolen, idle (%) | 22, 31, 5, 0, 7, 35 | 14, 23, 5, 0, 18, 40 |
+| Datagrams that the median host sent (millions); the first run had 2.4 | 4.6 | 2.9 |
+| An epoch's duration: median, p90 | 7.1, 10.4 | 4.4, 9.3 |
+| Time at 0 W | **About 70** | None |
+| Save: median and slowest of the first interval | 18 and 103, over both | 26.9, 44.8 |
+| The same of the second | | 48.4, and a sixth had not saved after 58 |
+| Links with a record: first and second interval | | 76%, 13% |
+| Start-up; CPU of the median site | Over 62; 0.38% | 40; 0.28% |
+| Promises that fail | P1, P2, P3 | P1 (`truthful_status`), P2, P3 |
+
+**100,000 sites do not keep the promises, and nothing that was changed after the first run shows a gain at that size.** I had expected the longer period to cut the traffic by a quarter. It did not:
+the first run's period had stretched by itself, and sites repeat their requests for as long as an epoch is open.
+
+What stands in the way:
+
+- **An exact sum waits for the slowest of 100,000 sites.** The last hosts had 42 to 72% of their time stolen. Shorter timeouts add load where it is highest. An epoch that closes at a deadline, without the late sites, is not built.
+- **Settlement has no margin.** The third run's first interval was 11 s slower than the first run's. I could not separate its starved gateway from the changes to the bulk links. With the leader paused, almost no site saved until 11 s after its return. That is not traced.
+- **An initiator that is heard but gets no sums is never replaced,** which kept the second run at 0 W.
 
 ## 4,000 sites with pooled evidence of losses
 
