@@ -300,3 +300,22 @@ What stands in the way:
 ## 4,000 sites with pooled evidence of losses
 
 **Question.** Gateways now date a loss together, and the links, zones and schedules have changed the protocol. What do `churn` and `dense` take on real machines now? The cluster is that of the first table.
+
+The first attempt started up to 21 s after its time 0, by my mistake, and is discarded. The second ran the three columns in this order **on the same machines**, once each and without a grid meter.
+The last two were up only just after time 0.
+
+| Times in seconds | `churn`, `8b6e1e92` | `churn`, `f77484fb` | `dense`, `8b6e1e92` |
+|---|---|---|---|
+| Response: p50, p90, **p99**, slowest. The limit under a fault is 0.8 | 0.26, 0.41, **1.74**, 2.34 | 0.26, 0.53, **1.83**, 2.24 | 0.27, 0.70, **2.66**, 3.46 |
+| Time outside per setpoint, p99 | 1.42 | 1.83 | 2.60 |
+| Worst error; time within the tolerance | 25%; 96.2% | 21%; 95.9% | 25%; 93.0% |
+| A host's power starts to move: half, 90% and all of the hosts, p50 of the setpoints | 0.07, 0.08, 0.11 | 0.07, 0.08, 0.11 | 0.07, 0.08, 0.12 |
+| Half of its step | 0.11, 0.14, 0.21 | 0.11, 0.14, 0.21 | 0.11, 0.14, 0.22 |
+| 90% of its step | 0.15, 0.18, 0.28 | 0.16, 0.19, 0.30 | 0.16, 0.20, 0.38 |
+| Cores: programs, kernel, interrupts, disk, stolen, idle (%) | 10, 16, 4, 0, 19, 51 | 9, 15, 3, 0, 19, 53 | 9, 15, 3, 0, 17, 56 |
+| Mean charge by ratio consensus | 96% | 85% | 82% |
+| CPU of the median site | 0.42% | 0.41% | 0.46% |
+| Promises | P1 to P4 pass | P1 to P4 pass | P1 to P4 pass |
+
+**The two builds do not differ beyond the noise, and the machines matter more than either.** With 11% of the time stolen, the same scenario had a p99 of 0.77 s.
+The machines mostly wait. Of the ten last hosts of the new build, four had over half of their time stolen, and five were over 50% idle. I did not trace those setpoints.

@@ -46,6 +46,13 @@ impl Fixture {
         }
     }
 
+    /// Without balancing, a few ms of scheduling jitter do not move the power. See `balancing_ramp_on_real_processes.py`.
+    fn with_equal_charge_levels(mut self) -> Self {
+        (self.scenario.sites.iter_mut()).for_each(|site| site.initial_soc_percent = 50.0);
+        self.scenario.save(&self.get_path("scenario")).unwrap();
+        self
+    }
+
     fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }
@@ -259,7 +266,8 @@ fn fleet_time_survives_a_restart_and_a_reboot_of_every_node_under_wrong_clocks()
             "10,kill,0-11 g0 g1 g2,3,",
             "10.5,clock_skew,0-1 g0 g1 g2,,86400",
         ],
-    );
+    )
+    .with_equal_charge_levels();
     let runner = fixture.start_command(RUN, "the fleet is up");
     let sites = (0..SITE_COUNT).map(|id| id.to_string());
     let names: Vec<_> = sites.chain(["g0", "g1", "g2"].map(String::from)).collect();
