@@ -75,7 +75,7 @@ pub struct Meter {
     has_fallen_to_zero: bool,
     /// Whether the power readings have contradicted the newest count.
     is_contradicted: bool,
-    /// Whether the registers work, but their directions are not known yet.
+    /// Whether too little energy has moved to show the registers' directions.
     is_orientation_pending: bool,
 }
 
@@ -213,7 +213,11 @@ impl Meter {
             std::mem::swap(&mut first.state.value_wh, &mut second.state.value_wh);
         }
         let is_unknown = is_negated && orientation == Orientation::Configured && !is_replaced;
-        self.is_orientation_pending = is_unknown && values_wh != [0, 0];
+        // Registers that work show their directions within the tolerance for late power readings.
+        let max_estimate_wh = 2 * limits.get_delay_tolerance_wh();
+        self.is_orientation_pending = is_unknown
+            && (self.registers.iter())
+                .all(|register| register.state.estimated_wh <= max_estimate_wh);
         if is_unknown {
             return [0, 0];
         }

@@ -2,6 +2,7 @@
 //! charge level show.
 
 use super::*;
+use nexbridge_meter::MeterFault;
 use nexbridge_types::{Energy, MeterId, Nameplate, OffsetCharge, Power, SecretKey};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -659,5 +660,21 @@ fn late_registers_are_billed_exactly_across_restarts() {
     for seed in 0..2_500 {
         let error_wh = compute_late_register_error_wh(seed, true);
         assert_eq!(error_wh, 0, "seed = {seed}");
+    }
+}
+
+#[test]
+fn registers_of_unknown_orientation_are_an_outage_only_once_they_should_have_shown_it() {
+    for (register_delay_s, late_fault) in [(0, None), (1_000, Some(MeterFault::Outage))] {
+        let mut device = Device::new(Defects {
+            register_delay_s,
+            ..NO_DEFECTS
+        });
+        device.is_power_negated = true;
+        let faults = [5, 40].map(|duration_s| {
+            device.run_for(duration_s, 1.0);
+            device.bill.as_ref().unwrap().meter.find_fault()
+        });
+        assert_eq!(faults, [None, late_fault], "delay of {register_delay_s} s");
     }
 }
