@@ -55,3 +55,22 @@ With it, the audit passes at `139f46c3`: the figure leaves 6.98 points, a crashe
   It had 11 equal sites of 2 MWh, one gateway, epochs of 1 s, RegD at 0.1C, a quarter-hour schedule of up to 0.06C, and a recovery of up to 0.1C with a lead of 300 s.
   I chose the equal sites and the amplitude after the first day and a model of the mean alone. That model exceeds 5 points from about 0.15C at this lead.
 - `variants` made 126 copies of a schedule file. The import read 98 as expected, rejected 28 with a cause, and misread none.
+
+## Detailed rules
+
+An *order* is the whole schedule and the charge target, with a [rank](../docs/protocol.md#mesh-time) and the operator's signature. Every node verifies the order with the highest rank,
+stores it in `baseline.bin`, and sends it to its neighbors when it changes and in each new session. A day of quarter hours has about 1.3 kB.
+
+| Question | Rule |
+|---|---|
+| When does a site follow it? | While a gateway's announcement says that it runs. The site maps the steps to the mesh time by the announced anchor, and sends nothing for a step |
+| Who may replace it? | A gateway takes an order only with the votes of a gateway majority, within 1.5 s. A gateway votes for one edit of its newest order in 3 s |
+| Which order? | The announcement names the lowest valid rank, from 1 s after the initiator has got that order. A site with an older one goes on only while that has the announced power. Otherwise it leaves service |
+| Who decides the recovery? | The initiator, which signs the present and the next value in every announcement. A site limits both to its order's `--max` |
+| What suspends it? | The order names the newest release that its signer has seen. A stop, or any later release, suspends it |
+| What if its key is removed? | Nodes drop it. The gateways store and exchange the highest rank that any of them has admitted, so no earlier order runs again while a gateway of the majority has its disk |
+
+All sites start each step 0.25 s before its time, so that fast inverters have finished by then. Status and the history show it from that instant.
+A step that is less than about 2 s ahead when it is imported takes effect as the order arrives.
+
+Of two concurrent changes at most one takes effect. A change needs the links between the gateways of the majority, whereas a stop does not. `fleet set-time` moves the schedule with the fleet time. A new charge target sets the recovery to 0 W until its next value, and the recovery rests while the stored energy is within half a step of the target.

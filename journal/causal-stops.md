@@ -81,3 +81,31 @@ release after 74 ms. Every site had the stop at the first sample, 250 ms after i
 Of six planted bugs, the campaign found four within 40 seeds: a stop file that is not read (3 seeds), no digest (1), a release that voids
 no setpoint (7), and an unanswered command reported as refused (2). It missed a first setpoint that outlives its hold, which the
 first renewal corrects, and a hold that ends for a cut-off gateway's old stop.
+
+## Detailed rules
+
+A *stop* has a random id, and a *release* names the stops that it ends. The fleet is stopped while some stop is named by no valid
+release. No clock takes part in that, and a replayed order has no effect. A release also has a rank, below which setpoints stay void.
+
+Every node stores its orders in `stop.bin`, and repeats a failed write. It sends each change to its neighbors, which merge it by
+union. In a new session it sends the stops in force and a digest, and gets all orders back if the neighbor's digest differs. A stopped gateway also
+says so in its announcements, which idles a site that cannot verify the stop yet.
+
+Gateways countersign the valid orders that they hold, and sign them again after a change of the gateways. An order is valid:
+
+| Operator key | Stop | Release |
+|---|---|---|
+| In the node's manifest | Always | Always |
+| Removed | With one gateway's countersignature | If it is *certified*: countersigned by a majority of the gateways of one revision. A former majority ends no stop that was accepted after the removal |
+| Unknown to the node | With a majority of the current gateways | Only one of a version up to 0.3.0, with that majority |
+
+A gateway is among the first to countersign a release only while its round counts most sites under its own revision. It has then
+heard of every removal that most sites have stored, whatever disk it has started with. It calls an order delivered once it has stored it,
+a majority has countersigned it, and a site has sent it back, a release with that majority.
+
+A node drops a stop once a certified release names it, and keeps every release, at about 500 bytes each. A stopped gateway that holds
+256 stops refuses further ones. The last orders of a version up to 0.3.0 stay too, and end the stops of those versions that precede them in sequence and date.
+No release names those stops, so a replay of such a request stops the fleet once more.
+
+A removed operator key can release no stop once most sites and a gateway majority have the revision. After a change of the gateways,
+that takes a majority of the earlier ones too, unless they are shut down.

@@ -53,3 +53,29 @@ would show.
 |---|---|---|---|---|
 | 0.1.0 | 14.8 / 20.3 | 20.2 / 25.8 | 19.9 / 25.1 | 1.7 |
 | Now | 14.0 / 21.2 | 19.3 / 25.5 | 18.6 / 24.2 | 2.0, which now includes reading the body |
+
+## Detailed rules
+
+- A gateway signs each of its announcements: epoch, time, latency and lease. Only a signed lease whose result counts a majority of the setpoint's gateways delivers the command. Under any other, the component balances at zero net power.
+- A site's announcement is heard only while no gateway's is. It carries no time, and its unit and totals must fit the manifest. A dishonest site that leads an island can still misstate that island's totals.
+- A setpoint that names different gateways also needs a majority of the earlier set until the earlier setpoints have expired.
+- The setpoint with the highest *rank* wins: the [mesh time](../docs/protocol.md#time) in microseconds at which it was given. A renewal keeps that rank. A setpoint expires at its signed issue time plus its lifetime, after which the fleet balances at zero net power.
+- The gateways store the highest rank that they have held with a majority in `commands.json`, and the initiator signs it as the *floor*. No node delivers a setpoint below it, so none returns when a gateway restarts, or when nodes drop a newer one because its key is removed.
+- That file also has the newest manual setpoint or hand-back. While the initiator announces manual control, nodes refuse and drop every remote setpoint above the floor.
+- A site adds an offset to the [baseline](../docs/schedule.md#how-it-works). While the initiator announces a plain setpoint in force, nodes refuse and drop every offset above the floor.
+- A fleet is idle before its first setpoint or baseline, and after a stop or the removal of the key of its last one. An idle site offers no power while the initiator has a setpoint that is newer than its own release and, if it is stopped, has arrived since.
+- A starting site offers no power until it has the manifest revision of the first gateway announcement that it hears. A gateway announces only published revisions.
+- A process that was paused for over a second discards the announcements and setpoints that were queued meanwhile. It finishes its open epochs, and follows the renewals of a result that counts it.
+
+The newest command of any client wins, and ends every other hold. Commands are ordered by the [mesh time](../docs/protocol.md#time) at
+which they were given, whatever any wall clock says; of two that are given within 0.2 s, either may
+win. A line that waited in the pipe of a paused client counts from the start of the pause. A refused command
+leaves the previous one in force. After a blackout of all machines, the newest hold goes on, and a line that no gateway had taken is refused.
+
+Only the part of the mesh with a majority of the gateways delivers power. If two of three are lost, stop
+every client that can still reach them, and name the rest: `nexbridge setpoint 180MW --gateways g2`. This
+first waits 30 s, until setpoints that only the lost gateways have received have expired. A setpoint
+that names all gateways during that wait delays the delivery until it has expired too. A stop or a newer command during the wait ends it. The hold of a single power starts after the wait, and that of a line of standard input when it is written.
+A [baseline](../docs/schedule.md) does not expire: if the lost gateways still run, the sites that they reach go on with it, and that power adds to yours.
+
+After a hand-back, the setpoint in force stays until the station's next one, and its renewals take nothing back. In a fleet that is not stopped, a release ends no hold.

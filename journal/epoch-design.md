@@ -89,3 +89,11 @@ Two of 110,000 campaign seeds broke an invariant.
   message, with the effect of a link failure, so it no longer has to be final.
 
 The commit described here was later removed: see [gather-repair.md](gather-repair.md).
+
+## Detailed rules
+
+The initiating gateway's status shows a result before it is leased, unless it omits sites that may [still deliver](../docs/protocol.md#takeovers).
+
+Each epoch starts from fresh inputs, so nothing drifts and nothing needs a disk. A site uses only a result that counts it. The proof spreads with the announcement, and a site that has reported its sum keeps its previous lease while the proof is late. It joins no epoch that can have started before its own process did, so it is never counted twice. It declines an epoch whose announcement it cannot verify, so the others finish without a node that lacks a gateway's new key.
+
+A node follows the best initiator whose epochs keep arriving: a gateway before a site, then one whose result has a gateway majority, then one whose result has more sites. When an epoch is 150 ms overdue, or more on slow links, a gateway takes over, and 200 to 400 ms later a site, so islands keep balancing. Until it has a result, a gateway renews its predecessor's lease if a majority of the gateways answers it directly. Otherwise the fleet of a slow mesh idles for a few seconds.

@@ -153,3 +153,41 @@ Two refinements were not built. Sending every acknowledgement to the neighbors c
 rarer. A later pair of records that moves the amount from the pool to `s` changes no bill, and would bring corrections back.
 
 The log now waits for that site instead: see [the later decision](bugs/log-7-absent-site-in-rebuild.md).
+
+## Detailed rules
+
+| Start | Before it votes or signs, the gateway |
+|---|---|
+| After a crash, a stop, a rekey or an upgrade, with the disk that the hash describes | Hears from a majority, itself included |
+| After a reboot, in a new container, or with an empty or old disk | Copies the newest log of **all** gateways. Or it copies the leader's, if a majority of all keeps committing without it |
+| The same, while no gateway has a disk that it can trust | Also hears from its *entry sites*, the sites that it links to, that they know no newer header, acknowledgement or manifest. After the first answer it waits 3 s for the others |
+
+A gateway answers a request for prices, headers or receipts only after a majority has confirmed that it has applied
+everything committed before the request. Otherwise it returns 503, and the client asks another.
+
+An added gateway gets its vote once it has the snapshot, the newest segment and the log after them. Sites need signatures from a majority of the manifest's gateways,
+so start it soon. `fleet retire` waits up to 20 s until the running voters can continue without the retired one, and
+refuses otherwise, also if none of them answers. They can if they are a majority, or the half that remains. Retiring a gateway of a lost majority takes `--force`.
+
+| Event | What to do |
+|---|---|
+| One gateway's disk is empty or restored from a backup | Start it. It votes once it has every site's newest receipt, and fetches the older ones afterward. `description` counts the files that it lacks: let that end before you replace another disk |
+| `pool.sqlite` is corrupt | Nothing. The gateway copies its intact entries to a new file, and fetches the rest. The old file remains as `pool.corrupt-TIME.sqlite`. Without a usable log or state, all but the segments moves to `settlement.corrupt-TIME/`, and the disk counts as empty |
+| An entry, a bundle or a segment is damaged or missing | Nothing. The gateway fetches the unreadable parts, and passes the sites' requests for them to the others. If `description` keeps naming an entry or a file, no other gateway has it: restore the file from a backup, or empty the disks and rebuild the log. Until then a gateway that lacks an entry saves nothing, and one that lacks a recent receipt takes no snapshot |
+| One gateway is down, and another stays `recovering` after a reboot or with an old disk | Start the missing one, or run `nexbridge fleet waive g2`. Once it is back, run `fleet waive g2 --undo` |
+| A gateway is lost for good | `fleet retire g2`, and `fleet add` for its successor. If all are lost, restart them with their old keys if you have those, which keeps their entry sites |
+| A majority has lost its disks | Start all gateways, wait until as many sites as possible are reachable, and run `nexbridge fleet rebuild-log` |
+
+| An absent site | May be the only holder of | What waits for it |
+|---|---|---|
+| An entry site, unless it is excluded and most of its neighbors have reported | The newest header, or confirmed prices | All settlement |
+| Any other | An acknowledgement that names a neighbor as its counterparty | That neighbor's pending receipt |
+
+The log *excludes* an entry site that has been absent for 5 s, unless that would exclude over a quarter of them, or over
+half of one gateway's. When it returns, it settles through its neighbors for a few seconds, until another entry site or half of its own neighbors have stored that it is back.
+
+Entry sites store in their `log-replicas/` directory what an absent member cannot return: the excluded sites, the next 4,000 price
+changes, and each member's last receipt of each period. Two entry sites per gateway hold such a receipt, and all hold a retired member's.
+One that holds 30,000, which are seven periods of 100,000 sites, deletes the oldest period's for newer ones, and those of retired members last. An ended period therefore closes as before, even if a member that has finished it is absent, removed or emptied. If it has not
+finished it, `--final` needs `--accept`, because the log cannot prove that no later receipt exists. For the running period, such a member needs a [file](../docs/treasurer.md#statements-as-files). A gateway that is connected to any site confirms prices only after one has stored them.
+If an entry site returns prices that the gateways' backups lack, the log merges them below all later publications.

@@ -253,3 +253,24 @@ processes or on an overloaded host, where a site that stalls for 0.6 s now loses
 the same error in both: -2, -2, -2 and +12 MW before, and +3, 0, +6 and +19 MW after, of 180 MW. Only a positive one leaves the allowed range.
 It ramps up from 1.5 s after the partition's end and is gone at 4.3 s. Its random sign and size fit a part of the island's sites that leaves their
 balancing flows before the rest. That was not traced, and is not fixed.
+
+## Detailed rules
+
+Each announcement states its lease's start, ramp, end and steps. The initiator derives them from the *latency* `L`: the median duration of an epoch, but at most the *flood time* over 0.6. That is twice the mean age at which announcements arrive, or that age plus two reply timeouts (one on slow links) if that is longer. `L` is about 0.35 s under the reference conditions, and 1.3 s on mobile links.
+
+| Time | Value |
+|---|---|
+| Period `P` | `epoch_period_ms`, or the multiple of it that is nearest to a third of an epoch's time in queues, up to 3 s. That time is its duration minus six of the initiator's least round trips. An epoch that a crash has left without a total does not count |
+| Renewal | Just before each regular announcement, all sites write their setpoints, which restarts their revert timers |
+| End | The fleet's mean revert timeout after that renewal, between 2 and 3 s, but at least `P` plus the larger of `1.5 L` and 1.5 s |
+| Start of a regular lease | About `0.6 L + P / 2` after its announcement, with a ramp of `2 P` |
+| Start of a *switch*, whose ramp takes `L / 4` | At a [takeover](../docs/protocol.md#takeovers). Otherwise `0.6 L` after its announcement, for a result that has lost power, adds sites to a saturated fleet, doubles the sites or gains the gateway majority |
+| Steps of a ramp | One per period from about 400 sites, or from 2,500 while the fleet balances. A smaller fleet has up to 20 a second |
+
+Without a new total, the initiator renews a result for two lease lengths, or for 60 s while a majority of the gateways answers it directly. Totals that the manifest's ratings rule out are discarded.
+
+A site that has missed announcements, and whose lease has ended or has been taken over meanwhile, rejoins with a switch.
+
+A site whose announcements arrive too late to renew its lease, about 1.4 s after the others' on a fast mesh, stays counted but is out of service until the last three are in time under the newest latency. One that only hears them after their leases' start makes the fleet change its offers more slowly. So does one whose links' round trips exceed 300 ms, or whose path's exceeds both that and the latency, because nothing shows in which direction that delay is. A site that has stopped does not resume its power under an announcement that is over a period old.
+
+Balancing starts from zero after the first setpoint and after a gap between leases. Until then each site's power has the sign of the command, so any part of the fleet stays between zero and the command. A site stays in that state while most of its links have round trips above 300 ms, because the fleet could not replace its balancing flow within 3 s.

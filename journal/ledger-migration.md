@@ -41,3 +41,23 @@ every amount matched the share rule within 0.52 cents. Without them, 14 of the 4
 
 Borsh has no field tags, so every field of the summary must be declared, read or not: 225 lines in place of the
 old crate. The fixture is what the released binary wrote, and the expected values are its own output.
+
+## Closing the months of release 0.1.0
+
+These months need the file from `ledger sign` of everyone who was a member in that month. Each is paid its own saved
+total. If the two ends of a link differ, both are `disputed` and the pool holds the difference. The weights are
+the last capacities under that release. It dated no change, so `--operator-payment` needs `--final` if one of them may be later than the start of the month.
+That release masked its records, so a clearing that it left unfinished moves large amounts between that month and the month of the upgrade. The sum of both is right after `--final` and `--accept ID`.
+A site without a record in the month owed no share of the work. If it may have joined later, `--final` pays it no operator share, and `--accept ID` pays it that of a member.
+
+For the month of the upgrade, pass those files together with `--with-gateways`. Members sign them after
+their sites have migrated. One that is removed before it migrates is paid its saved total.
+Release 0.2.0 did not record an upgrade, so the first month of a fleet whose manifest it changed before the first start needs the files too.
+If that fleet never ran 0.1.0, one file and `--final` suffice.
+A site that has lost records of release 0.1.0 fetches them from its neighbors, if it still has its key of that time. It signs the month afterward. Until then, or if no copy is left:
+
+| The site | `status` | `--accept ID` pays |
+|---|---|---|
+| Lost them after its migration | `missing` | The sum of its neighbors' copies, which omits any record that only it had saved |
+| Migrated from an old backup | `disputed` | What it states, which omits its share of the time since the backup |
+| Migrated without them, and was stopped or cut off in the last intervals of that release | `disputed` | What it has fetched, which is exact if it was stopped, and otherwise omits its share of those intervals |

@@ -51,3 +51,11 @@ The third thread is cheap in memory. The save time, the pool's records and the r
 have not found the cause. The emulator's p99 timing error rose from 7 to 8 ms to 11 to 34 ms, which suggests that the
 host saturates while all sites mix. In that case the runner's priorities work against the thread design: it gives a site's main
 thread `SCHED_IDLE`, which ranks below the niced settlement thread.
+
+## Detailed rules of a restore
+
+A backup holds the ledger, the limits, the drain state, the latch, and the secrets that open your receipts and hide your level. A restore ends no drain, keeps the limits and the latch that have changed in the directory since its last restore, and limits beside the key take precedence over restored
+ones. Copy the key's directory separately. The ledger reveals your charge over time, so keep backups private.
+After a restore or an empty disk, the site fetches its receipts from the gateways, and its statement says `INCOMPLETE` until it has them. A ledger that is already there is renamed to
+`replaced-N.sqlite`, unless it is another site's, in which case the restore is refused. Once you have moved another site's ledger away, the other files of its backup are renamed to `NAME.site-ID`.
+A data directory that root creates by a restore belongs to the owner of its parent.

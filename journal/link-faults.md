@@ -33,3 +33,17 @@ A random mesh with every seventh link dead, in a debug build on a busy machine, 
 - The neighbors of an unreachable site report their links to it in every census, about 50 bytes per such site and hop.
 - A census carries at most 131,072 faults. Beyond that, some dead links show as working.
 - Nothing repairs a dead link yet, except a new key or a manual change of the network.
+
+## Detailed rules
+
+| Term | Meaning |
+|---|---|
+| Dead | Both ends are reachable, and report the link as down for at least 10 s. Check their firewalls and addresses |
+| Degraded | The link has failed 4 times within 5 minutes, without a restart of either end. It still counts as usable |
+| Stranded | The site runs, but has no path through the mesh. It then polls the gateways directly: within 10 s in a fleet of up to 250, and otherwise within 20 ms per site, or 0.3 ms if it has no link at all |
+| Cut point | A site whose failure would cut its *dependent sites* off from all gateways |
+| Depth | The hops from the nearest gateway to the farthest site. Each adds a link's delay to the response |
+
+It lists the *weak* sites: cut points, sites on their last link, and the ends of dead links. It exits with 1 if there is one, a stranded site, or no gateway with fresh figures and the majority.
+[`fleet relink --repair`](../docs/fleet.md#repairing-the-mesh) mends them. A dead link or a stranded site is a warning in `status`, and the dashboard draws the 12 weakest sites. The figures follow a change within about 40 s.
+[`fleet check`](../docs/fleet.md#checking-a-mesh) judges only the links that the manifest lists.

@@ -58,3 +58,36 @@ missed P1's deadline that way in 3 of 9 runs. A change of a neighbor's ratings d
 
 A node that knows of a newer revision therefore defers a change of its links for up to 5 s, as it already does for a handover. Other revisions,
 such as a revoked operator key, do not wait. [Stable indexes](mesh-repair.md) have since removed the loss of epochs altogether.
+
+## Detailed rules
+
+Each change is signed as the next revision and submitted to the gateways, of which one suffices. Nodes
+verify, apply and forward it without a restart, even if their disk is full or hangs. A node that was offline or
+lost its data fetches what it lacks from its neighbors, even if they have all been rekeyed or replaced. It stores every update, about
+110 bytes per member that was added, and a checkpoint, so that a start replays at most 16 of them.
+
+A revision holds the fleet time at which it was signed, or this host's time with `--no-publish` or if no
+gateway answers. It changes no weight or period of an interval that had ended by then, even if the gateways
+settle that interval later. It must reach their majority before a period ends to set the next period's weights.
+If that time is in the future, `fleet publish` signs one more revision, so that the change applies now.
+
+`fleet retire` is safe at any instant. It first sets the site's ratings to 0 W, which hands its power to the others in a ramp, and removes the site once
+the gateways have its last receipt, within one interval and a minute. That receipt waits for a reading of the site's meter, for slow energy registers to refresh, which can take longer,
+and until the site has fetched any lost history. The command can be interrupted and repeated.
+It is refused before the first step if the removal would split the mesh or leave a site with a single neighbor.
+`--force` removes a site that will not return, even if that leaves a single neighbor. Both name each site that falls below 4 neighbors. Until the period ends, a retired site still owes its
+share, and a new site owes none. A gateway is removed once [the others can do without it](../docs/gateway-log.md#changing-the-gateways).
+
+- A node with an empty data directory uses its installed manifest until it has caught up. Meanwhile a site
+  moves no power, and the commands that a node takes from a removed key end with its catching up.
+- A site that reaches neither a neighbor nor a gateway at the addresses that it knows, and has no address itself, cannot catch up. Send its owner a file
+  from `fleet export`. A manifest of release 0.3.0 lists no gateway addresses until the fleet's next revision.
+
+- An address is `IP:PORT` or `HOST:PORT`. A host name must resolve where you run `site init` or `fleet set-address`, and the manifest keeps that address too. While
+  a link is down, the neighbor looks the name up every 3 s, and tries its addresses of that IP version in turn. A gateway's name is otherwise looked up every 30 s.
+- A node is taken to have the IP version of its address, or else that of most members. State another with `--ip-versions ipv4`, `ipv6` or `both`.
+  A site with only IPv6 needs four sites that have it too, and the gateways must be able to link to each other. If an IPv6 site states no versions
+  and lacks such neighbors, `fleet add` refuses it, and `fleet init` warns and takes it to have both.
+- `set-address` and `rekey` replace the links that the new address rules out.
+
+The file `published-revision` has the newest revision that a gateway has accepted, so that no removal is dated twice. A gateway links to one site in 8, from 4 to 16, and in a large fleet to one in 50, up to 48. From 850 sites on, these entry sites are chosen together, for the fewest hops to all sites.

@@ -85,3 +85,22 @@ Each revision of 2,500 links takes 0.7 s more to derive.
 - The simulator's checkers assume the first links, so its campaign draws only relinks that change no component.
 - A repair does not remember the pairs that earlier repairs have found dead.
 - An inlet is chosen without regard to its IP version, and then relays through the mesh.
+
+## Detailed rules
+
+If the live sites' free links do not give each new site one, they take up to 32 neighbors, and `fleet check` fails until a repair has spread them again.
+If that is not enough either, the command names the sites without a live neighbor. They appear as stranded when they start, and a repair connects them.
+With `--no-publish`, or if no gateway answers, all members count as live.
+
+| [`mesh status`](../docs/control-room.md#check-the-links) shows | `--repair` |
+|---|---|
+| A dead link | Removes it, unless an end could not get 4 neighbors without it |
+| A stranded site | Replaces its links to reachable nodes. The site fetches that revision from a gateway |
+| A running site with under 4 working links, or a cut point | Adds links. It exceeds 8 neighbors only to give a site two links, or to bypass a cut point |
+| A site with over 8 working links | Moves the surplus to other sites |
+| An unreachable site that does not poll | Keeps its links, whose peers hold its replicas, and gives it two running neighbors. If it does run, use `--add` |
+| A degraded link, or a site that the [audit](../docs/integrity.md) has excluded | Nothing |
+
+A relink is refused if it would split the working mesh, or leave a site with one working link, now or once the absent sites return. It takes one revision, or one per 2,500 links with the additions first.
+A node opens its new links first. It closes a removed one once both ends have been counted in an epoch with their new links, or after 10 s. No epoch is lost, so
+the power stays in tolerance. A clearing that is under way settles that link's transfer with the pool.

@@ -93,3 +93,38 @@ A second model found two holes in the first version: a later anchor cleared the 
 - A gateway with an old disk counts toward the majority that vouches for the highest stored rank.
 - `status --events` sorts by fleet time, so after a step back the new events precede the old ones.
 - No host with a synchronized clock was available, so only the protocol's tests have covered that flag.
+
+## Detailed rules
+
+It ranks and expires setpoints, and exposes replayed announcements. No wall clock sets it, and it never steps within an *era*.
+A site takes it only from a gateway's signature, and is out of service without it. A false age of an announcement can move it by at most `L` or `P`.
+
+| A node that starts takes it from | Condition |
+|---|---|
+| The boot clock | The machine has not rebooted, and `clock.json` in the data directory is at most an hour old |
+| A gateway's announcement | One is reachable |
+| Another gateway, or the median of the sites that have kept it | It is a gateway, and these are its neighbors. It first hears most of its sites, or waits 3 s |
+| A new era, above those that it and its neighbors have stored | It is a gateway that hears a site, and whose round counts a gateway majority. A fleet's first era needs no site |
+| A *provisional* era, below all others | It is any other gateway. It takes no release, and a setpoint only for [named gateways](../docs/control-room.md#command-the-power) |
+
+Of two times, the later one wins. A node that is ahead without a gateway declines the epochs, and goes back once most of its neighbors,
+and at least two, have offered them for 10 s. The newest hold goes on in a new era, once a gateway majority has returned with its data directories. Any other command
+that was given before that era is refused, because nothing shows whether it is the newest.
+
+A client reads the mesh time from a gateway's *ticket*, and adds what its monotonic clock has measured. Gateways refuse a rank that is over 0.3 s ahead.
+A setpoint may instead be signed in fleet time. The gateway that accepts it then converts it, and signs the result.
+
+It is UTC: the mesh time minus the offset of an *anchor*. Intervals, prices, the schedule and the history use it. A node keeps its anchor until its machine reboots,
+and a gateway takes one from another gateway or from two sites. If none has one, the initiator of a gateway majority hears most of its sites, and counts
+their wall clocks and the gateways':
+
+- Clocks within 2 s agree. The anchor takes a majority that includes half of the gateways' clocks and half of the sites', and that no remaining anchor contradicts.
+  One clock suffices only if it is a gateway's and synchronized.
+- If the kernel reports a gateway's clock or two sites' as synchronized, only synchronized clocks count. A host without a time service needs no setting.
+- A clock that was synchronized before the reboot has no vote until it is again. One that was wrong then, has gone back or is before 2025 has none until it is set.
+
+Without an anchor the fleet time is an estimate. Setpoints and stops work, but no interval ends, and [an alarm](../docs/control-room.md#set-the-time) says why.
+Sites keep their readings in memory and book them afterward, and a new site moves no power. If a site restarts meanwhile, that energy is billed as an estimate.
+
+The initiator of a component with most sites cancels its drift against the agreeing clocks, by changing the rate of the mesh time by at most 200 parts
+per million. It ignores a difference of over 5 minutes. Only `nexbridge fleet set-time` replaces an anchor.

@@ -38,3 +38,14 @@ Real processes on loopback: 6 sites, 3 gateways, ideal inverters, a reversal eve
 - The gateways know the release of an unreachable site only if they have reached it since their own start.
 - The census's entries have no extension, so a new fact about a site needs a new message beside them.
 - A node waits 3 s for a manifest update. No command signs one that is large enough for that to matter, but the envelope allows 1 MB.
+
+## Detailed rules
+
+`fleet activate` refuses, unless you pass `--force`, if a gateway lacks the level or does not answer, if over 1% of the capacity lacks it, or if the
+other sites would fail [`fleet check`](../docs/fleet.md#checking-a-mesh). A site counts with the release that it ran when a gateway last reached it, and as behind
+if no gateway has since its own start.
+
+Run `nexbridge fleet restart` on one host at a time. It restarts 2% of the host's sites at once, each after a drain of up to a minute, then the
+gateways one by one. It goes on once a process has stayed up for `--pause` seconds and has rejoined as far as it took part before: with a link, in a
+result with the gateway majority, and in service or in the settlement log. A gateway's result must have been measured after its start. After `--timeout` seconds it stops with the cause. A gateway with
+TLS or a token needs the connection options of `status`.

@@ -119,3 +119,31 @@ All are simulated, one run each.
 - A fast instance triples the datagrams for 3 s, just after a takeover. That is not measured with thousands of processes on one machine.
 - Epochs that come over a fifth faster than their period for minutes exhaust the limit on instances, and sites then skip some.
 - Not run on this design: the privacy audit for a day or with 1,000 sites, the member's audit, a simulated day, real processes under churn, and `diffuse` above 300 sites.
+
+## Detailed rules
+
+An instance starts with each *block* of 6 epochs. Several may overlap, and they outlast a change of the initiator. If a neighbor fails in the first 10 exchanges, while the masks are large, a site takes back its link's net transfer. When enough sites leave or join to move the mean, which is 100 of 4,000, the initiator starts a *fast* instance, which takes 3 s. It starts one per 45 s at most, apart from a burst of four.
+
+A site uses its own ratio for 15 s from its instance's start, and moves it on by the command. It uses the gathered mean while it has no ratio, or the two differ by more than 0.03 points, as on a ring, on a small-world mesh or behind a bottleneck. With 4,000 simulated sites under churn, the ratio is in use 93 to 97% of the time. From 4,000 sites on, the mean in use is thus within 0.05 points of the offset levels' mean in the site's component, except until a loss or a return of sites is leased. In a smaller fleet, [hidden distances](../docs/privacy.md#what-an-owner-should-expect) can shift it by 0.04 more.
+
+With `diffuse`, a site fixes the inner knots of its curve two blocks ahead and mixes them, and its offers move linearly from one such curve to the next. Its limits and a drain still apply at once. The initiator leases the sums that its own ratios give, so all sites use the same numbers. It leases the gathered curve instead if the fleet would miss some command by more than a tenth of the tolerance. In simulation the ratios are leased 98% of the time without faults, 94% of a day with a crash a minute (84 to 90% while the fleet still balances), and about 90% on mobile links. Epochs, leases, takeovers and the [audit](../docs/integrity.md) are the same in both modes.
+
+| With `diffuse` | Effect | Time on the gathered curve |
+|---|---|---|
+| The first setpoint | The curves start without a plan | 6 s |
+| Sites are lost | A fast instance repeats the one that has included them | About 3.5 s |
+| A site returns | It offers only its limits until an instance has mixed its curve, for up to 6 s | None |
+| A site returns and has no time to spare before its balance deadline | It starts without a plan | About 8 s |
+| The latency exceeds 1.5 periods, as on mobile links | Blocks have 12 epochs | Each of the above is twice as long |
+| The mesh mixes slowly | The ratios are inaccurate | All of it |
+| The fleet has slow inverters | Their curves follow the command, so they cannot be fixed ahead | Nearly all of it |
+
+| Where | The source in use | Its share of the time |
+|---|---|---|
+| `status` and the dashboard | `ratio_mean_site_count`, `ratio_consensus.is_curve_from_ratio` | `ratio_consensus.mean_share` and `curve_share`, over 10 minutes |
+| Metrics | `nexbridge_ratio_mean_sites`, `nexbridge_ratio_curve_in_use` | `nexbridge_ratio_mean_share`, `nexbridge_ratio_curve_share` |
+| `history power` | `ratio_mean_site_count` and `is_curve_from_ratio`, each second | Their means |
+
+The simulator's example `mean_error` measures the mean's error, and `lab/runner/measure-mean-error` does so in a real run.
+
+With `diffuse`, the mean takes 28 exchanges within one block.

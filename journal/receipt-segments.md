@@ -99,3 +99,25 @@ messages. The bundles are outside the model: `tests/gateway/segments.rs` loses t
 - The rig shows the loss of the leader only at 10,000 sites.
 - The backfill has 2 MiB in flight, because the log's messages queue behind it. That gave 7 MB/s at 2% loss, or 1.5 hours for a month of 4,000 sites.
 - A restart replays the entries since the snapshot, and reads all bundles.
+
+## Detailed rules
+
+The gateway that receives a receipt verifies it, and sends it to the others in a *bundle*. The log orders only a *claim* with
+its hash and its links, and a gateway confirms an entry only once it has those bundles. So a saved receipt is on a majority's disks.
+
+At a *checkpoint*, every gateway writes the receipts since the last one to a *segment*, and the rest of its state to a snapshot. That happens at
+the deadline of a period's last interval, and at the first deadline after 32,768 receipts, or after three per four sites, or 8,192 entries.
+The entries and bundles before the previous snapshot are then deleted. No receipt ever is.
+
+| Path in `settlement/` | Content |
+|---|---|
+| `pool.sqlite` | The newest entries, and the gateways' signatures for all periods. A running gateway locks it |
+| `bundles/` | The bundles of those entries |
+| `segments/` | The last two snapshots, the segments of the running period, and the newest segment, which has every site's newest receipt |
+| `archive/period-N.*.segment` | The other segments. A file never changes, and is the same at every gateway. The directory may be a link to a slower disk. While it is not writable, the files stay in `segments/`, and `description` says so |
+
+Every entry, bundle, page and row has a checksum, and each row names the next, so a read notices a changed or a missing one.
+A gateway reads all of them in the background, at 1 MiB/s and with a pause of 30 s between passes. While `archive/` is an
+empty directory or a dangling link that has had files, it only reports that in `description`, because the disk may be unmounted.
+
+Above 100,000 sites, the deadline for matching is 0.2 ms per site.

@@ -64,3 +64,48 @@ close called all 40 members missing. It now leaves an open period out and says s
 
 4,000 members take 0.62 to 0.89 s from files and 0.56 to 0.80 s from the gateways' receipts, on two threads of a loaded
 machine (three runs, one gateway, the test profile). A statement file has 2 kB.
+
+## Detailed rules
+
+| Column | Meaning |
+|---|---|
+| `position` | The total of the member's own bill, with the adjustments that it has filed in this time |
+| `pool_share` | Its weight's part of the pool, which corrects the gateways' estimate of the fleet's delivery |
+| `operator_share` | Its weight's part of `--operator-payment`. Every member owes its share of the work by weight, so the payment must be divided alike |
+| `amount` | The sum of those three |
+| `previous`, `due` | The amount in the file `--previous`, and the difference to it |
+| `max_owed` | The most that the member can still owe for time that it has not stated. It grows while the site is down, because energy that a site finds at its return counts for the time at which it stopped |
+| `scope` | The month and its periods, with `(open)` if the last has not ended. A position that does not cover all of it adds `(stated before N)`, where N is an interval, and after `--final` `(share from N)`. A kept amount keeps its scope, with `(kept)` or `(partial)` if it is from an earlier release. `--previous` refuses the output for another or a longer time, and one that lacks rows. That of earlier releases has no such column |
+
+A close is final only if it accounts for every member and every interval. Otherwise it names what is
+missing, and exits with 1 unless that is only the end of an open period. It refuses a manifest that is older than the end of a period, or whose weights
+are not those that the gateways have signed.
+
+Pass the output that you last paid to the next run, whose `due` is then only the difference. A member that
+is missing, withheld or disputed, or whose statement is incomplete, keeps any previous amount.
+While a period is missing, all members do. A settled `pool_share` stays until the pool is shared out again.
+
+If a member never answers, `--final` shares the pool out without it. That member is billed its share for
+the intervals in which it filed no receipt, and all members bear, by weight, what it has not stated. A withheld
+or disputed member still gets nothing more, and the command still names each of them. A position that `--previous` has settled from a statement
+stays with its member, also against an older file or without the `--accept` that paid it. `--final` needs that statement again if it covered periods with different weights, or if it was incomplete and either
+was not closed with `--final` or precedes a receipt that is now known. After a rebuild of the log, the gateways may lack an absent member's
+receipts, so `--final` then needs its file or `--accept ID`. It never omits a period. If the
+fleet has stopped for good within a month, close each of its periods with `--period`.
+
+Files alone need no gateway and no key, and also close a period that is still open. With the gateways,
+that takes a file of every site that has a receipt in it. A file that is no
+valid statement is named and ignored, and one that is older than the member's newest known receipt leaves
+the close provisional. Without the gateways, `--final` needs a current file of every member that owes a share.
+
+A retired member owes its share until its period ends. If `fleet retire --force` removed it, its file also
+holds the energy that it could not report. That is paid at the prices of its intervals, which `--with-gateways`
+supplies, up to the end of the interval in which the removal was published. If a total spans different prices, or a period's end
+or the removal, the close asks for `ledger sign --per-interval`.
+
+Sign before starting a removed site again. A restart adds any later energy to the interval in which the site stopped,
+and the close then names the member: `--accept ID` counts all of that reading, and `--final` only what an earlier file
+states. A file of release 0.2.0 values unreported energy at the site's last known price, so it needs `--accept ID` or a new file.
+That release dated no removal, so energy after the first unreported interval counts only with `--accept ID`, and `--final` omits it.
+
+Closing 4,000 members takes 0.6 to 0.9 s on two threads, not counting the download from the gateways.

@@ -74,3 +74,13 @@ When stalls become common, the initiator also discards the totals with withdrawa
 - One stalling entry site turns off the quick epoch after a mass fault, which then takes about 0.3 s longer.
 - With 1,200 real sites on 4 saturated cores, `6b51fc23` had a p99 response of 2.8 s and 1.1 s outside, and `df7d0591` 5.4 and 4.7 s (one run each). Both break `calm_tolerance`.
 - At the start of common stalls, a total can still omit running sites. With 50 real sites of which 12 stalled, `5bcb80e1` reached 128% of the command.
+
+## Detailed rules
+
+A *stall* of a host looks like a crash until it ends. A neighbor recognizes it afterward, because the first answer follows the previous datagram without a gap. Each one counts for 10 s.
+
+| Hosts that stall | What the fleet does |
+|---|---|
+| Any neighbor of the initiator | Silence starts no extra epoch. Each total that omits [withdrawn](../docs/wire-format.md#the-gather) sites adds 0.1 s to the *tolerated stall*, up to 1.5 s, and each other total takes an eighth off. The announcement states it, and it extends every link's timeout |
+| Fewer than a quarter of its neighbors | From its second stall above 350 ms, a site moves its power into *reserve* within about 6 s: it stops balancing, and delivers only when the others' inner knots do not suffice |
+| A quarter or more | The tolerated stall is at least theirs, up to 2 s, and the sites keep their shares. A total with withdrawals from an earlier epoch is discarded |

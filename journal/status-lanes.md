@@ -67,3 +67,27 @@ sites.
 Versions and watchdog timeouts shrank a page from 175 to 75 entries, and the test of crashes during a census
 began to fail. The old check compared counts, and sites that crashed after being listed could make up for a
 lost subtree. While sites are being lost, a site now leaves the list only if two listings in a row miss it.
+
+## Detailed definitions
+
+Sites read their meters at different times. The stated age is that of the oldest reading, while every battery answers
+its polls. The range bounds the age of every sample: its upper end adds a failed poll, and the longest refresh period
+that [commissioning](../docs/inverters.md) has measured. Within that time, a battery that has stopped following may still count as delivering.
+
+| Row | Meaning |
+|---|---|
+| Stored | The energy in the batteries that are in service. It is [rounded](../docs/schedule.md#stored-energy) |
+| Delivered | The metered power of the reachable sites |
+| Shortfall | The command that was in force when the meters were read, minus their power. It is critical after 10 s beyond 1%. For a command within the available power it must also exceed the meters' noise: 0.3% of the reachable sites' rating over the square root of their count, and at least 0.01%. The times of commands that were never met add up over 30 s |
+| Circulating | The power that flows from some sites into others |
+| Limit | One row per [limit](../docs/limits.md#states), with its state. Balancing says when a cap holds it back |
+| Zones | Their number, and whether their limits hold back the command or the balancing. [`status --zones`](../docs/zones.md) lists them |
+| Available | What the fleet can deliver now, for about 10 s |
+| For 15 and 60 minutes | The constant power that it can sustain. Bid at most 95% of it: it assumes round-trip efficiencies near 90% and no further outage. It uses a device's reported capacity if that is below the enrolled one, and takes about 10 s to follow a change of many owners' reserves. [Bid less](../docs/known-issues.md) if both the reserves and the C-rates differ widely. Privacy lowers it by up to 5%, and by more while most of a large fleet is out of service |
+| Uncontrolled | The ratings of unreachable sites, and of batteries that do not answer, whose inverter may still deliver power, because it has no watchdog, a slow one or a commissioned ramp limit, or was last seen with a fault or under local control. A site that this gateway has never reached counts as having no watchdog unless it is pending, and so does one that the audit has excluded. A battery that falls silent counts until the list of outages has it |
+| Out of service | Capacity that is reachable, but drained or without a working battery. Any of it is a warning |
+| Settlement | The sites, reachable or not, that have saved the newest interval that ended at least 22 s ago. With intervals of up to 30 s that time is 10 s, and up to 60 s it is in between |
+
+A site is *pending* until the gateway has reached it or the settlement log has its first receipt, before which it moves no power. It raises no alarm or alert, and
+`status` and the dashboard count it apart. In the API, the metrics, the history and IEC 104, the unreachable sites include the pending ones; subtract
+`pending_site_count` and `pending_capacity_wh`.

@@ -141,3 +141,26 @@ A hold that leaks gives 1.6. That run had only 60 sites. The default audit of li
 - The sites of a partition's wrong side that reach no gateway miss a new command, which leaves about 7% short until the hold ends.
 - The `member` audit has not been run on a hold's range, nor at 1,000 sites, which takes 160 CPU-minutes.
 - `cargo run --release -p nexbridge-simulator --example list_excursions` lists where a run's time outside goes.
+
+## Detailed rules
+
+A dead or paused site's inverter holds its last setpoint until its revert timer expires. A cut-off site follows its last lease, which ends at the same instant. So the survivors need not tell them apart. An epoch that omits sites sums the power that the leases had assigned to them, and the next lease states it as a *hold*, with its lowest and highest power and the earliest and latest instant at which it ends. The survivors deliver the command minus the holds.
+
+| Case | What the survivors do |
+|---|---|
+| The command is constant | They keep the old result, and switch when the hold ends. Sites that return before then cause no switch |
+| It changes | They switch at once, because the lost sites do not follow it. Until the loss is summed, about 0.8 s after the fault, the error is the lost sites' share of the change |
+| A gateway is lost too, or the sites have only [withdrawn](../docs/wire-format.md#the-gather) | Those sites may hear new commands, so the survivors keep the old result until the hold ends |
+| The end or the power is uncertain | They choose the bound that keeps the fleet short of the command. If the spread exceeds twice the command, they minimize the largest magnitude, and from 0.6 s after the earliest end they stay between zero and the command. A spread of up to 1.5 tolerances is split, so that both bounds are within the tolerance |
+| Some of the sites have ramp-limited inverters | Two totals differ by their capacity and their ramp limits. Their capacity share of the hold falls at that rate after its end |
+| The sites may have missed a setpoint | They count on at most those sites' capacity share of its step |
+
+The end is uncertain by the spread of the lost sites' revert timers, in classes of 0.25 s, and by up to two periods if the initiator cannot date the fault. It dates a large loss by the neighbors of all gateways, which test them in turn, four times per period each, and tell each other of those that have timed out. If one falls silent, the initiator starts an epoch at once, in which every node tests its links without the least timeout. If that neighbor's host has only stalled, the total is discarded. Those tests stop while links lose datagrams in bursts.
+
+All sites write at each new command, and at every step while they charge each other, so that lost ones stop together. A lease that omits sites also goes out on links that are down, for a site that receives but cannot send.
+
+A running site that hears a lease which omits it delivers its part of the hold, and reports that part when it is counted again. A restarted site writes nothing until its timer has expired, unless the fleet is stopped. A component that has lost the gateway majority stops at the end of the last lease that both sides have certainly heard.
+
+A lost site therefore ignores a stop for its revert timeout plus its timer's error, or until its lease ends.
+
+Messages do not show whether lost sites' batteries have stopped with their controllers, or hold a part of a step or its overdrive pulse. Their power is then missing or in excess until the hold ends, unless the initiator has a [grid meter](../docs/integrity.md). It reads that meter every 50 ms, and corrects each hold once by the fleet's error, less the meter's offset, within the powers that those cases allow. That needs a large loss without a gateway, and readings that have been steady for 0.1 s. They change only the powers and the start that a lease states, so no datagram's time depends on them. A takeover waits for them until 0.35 s after a setpoint.
