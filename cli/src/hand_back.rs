@@ -4,7 +4,7 @@ use crate::setpoint::{ANNOUNCEMENT_TIMEOUT, describe_source, print_line};
 use anyhow::{Result, ensure};
 use nexbridge_api::Control;
 use nexbridge_fleet::host::wait_until;
-use nexbridged::gateway::OperatorArguments;
+use nexbridged::connection::OperatorArguments;
 use std::process::ExitCode;
 
 /// Exits with 1 unless the status shows remote control.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use nexbridge_api::quantity::parse_time;
 use nexbridge_api::{HistoryTable, Status};
 use nexbridge_client::GatewayClient;
-use nexbridged::gateway::ConnectionArguments;
+use nexbridged::connection::ConnectionArguments;
 use nexbridged::output::StandardOutput;
 use std::io::Write;
 use std::ops::Range;

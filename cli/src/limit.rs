@@ -9,7 +9,7 @@ use nexbridge_node::read_wall_clock;
 use nexbridge_types::limit::{Limit, LimitKind};
 use nexbridge_types::zone::{Direction, MAX_STOP_TIME, ZoneName};
 use nexbridge_types::{FleetTime, Power};
-use nexbridged::gateway::{OperatorArguments, parse_hold};
+use nexbridged::connection::{OperatorArguments, parse_hold};
 use std::process::ExitCode;
 use std::time::Duration;
 

@@ -47,7 +47,7 @@ enum Command {
     /// Hold the fleet's mean charge level
     ChargeTarget(schedule::ChargeTargetArguments),
     /// Let the IEC 104 station command the power again after a manual setpoint
-    HandBack(nexbridged::gateway::OperatorArguments),
+    HandBack(nexbridged::connection::OperatorArguments),
     /// Idle every battery and refuse setpoints, until --release
     Stop(stop::Arguments),
     /// Cap the power that sites move into each other

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use nexbridge_api::get_variant_name;
 use nexbridge_api::mesh::{FaultyLink, MeshStatus, MeshSummary, WeakSite};
-use nexbridged::gateway::ConnectionArguments;
+use nexbridged::connection::ConnectionArguments;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]

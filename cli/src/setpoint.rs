@@ -7,7 +7,7 @@ use nexbridge_client::{Hold, HoldEnd, OperatorClient, Receipt, Submission};
 use nexbridge_commands::MAX_LIFETIME;
 use nexbridge_node::read_clock;
 use nexbridge_types::{FleetParameters, GatewaySet, Instant, NodeId, Power};
-use nexbridged::gateway::{OperatorArguments, parse_hold};
+use nexbridged::connection::{OperatorArguments, parse_hold};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::fd::AsFd;
 use std::process::ExitCode;

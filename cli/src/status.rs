@@ -7,7 +7,7 @@ use nexbridge_api::{
     BalancingState, Control, OutageList, SettlementProgress, Severity, Status, get_variant_name,
 };
 use nexbridge_gateway::view::NEVER_MS;
-use nexbridged::gateway::ConnectionArguments;
+use nexbridged::connection::ConnectionArguments;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]

@@ -3,7 +3,7 @@
 use crate::setpoint::{describe_source, print_line};
 use anyhow::Result;
 use nexbridge_api::quantity::format_time;
-use nexbridged::gateway::OperatorArguments;
+use nexbridged::connection::OperatorArguments;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]

@@ -1,7 +1,7 @@
 //! The `nexbridge fleet` commands that sign, publish and export revisions of the manifest.
 
 use super::link_warnings::warn_about_links;
-use super::live_state::load_live_state;
+use super::live_state::fetch_live_state;
 use super::{DirectoryArgument, parse_public_key};
 use anyhow::{Context, Result, ensure};
 use nexbridge_api::Status;
@@ -21,8 +21,8 @@ use nexbridge_settlement::Schedule;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::DEFAULT_EPOCH_PERIOD_MS;
 use nexbridge_types::{FleetTime, Member, NodeId};
+use nexbridged::connection::ConnectionArguments;
 use nexbridged::connectivity::IpVersionArgument;
-use nexbridged::gateway::ConnectionArguments;
 use nexbridged::ratings::RatingArguments;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -499,6 +499,20 @@ fn publish_updates(
         authority.get_manifest(),
     )? {
         println!("Removed node {id} from this host's launch.json. Its key and data are kept.");
+    }
+    Ok(())
+}
+
+/// Gives `authority` the live state, if the options allow that and a gateway has it.
+pub fn load_live_state(authority: &mut Authority, options: &ChangeOptions) -> Result<()> {
+    if !options.no_publish {
+        match fetch_live_state(
+            authority.get_manifest(),
+            &options.connection.create_client()?,
+        ) {
+            Ok(live) => authority.set_live_state(live),
+            Err(error) => eprintln!("warning: {error:#}, so every site and link is taken to work"),
+        }
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::Change;
 use nexbridge_fleet::{FleetDirectory, read_current_manifest};
 use nexbridge_types::{Level, Manifest, Member, NodeId};
-use nexbridged::gateway::ConnectionArguments;
+use nexbridged::connection::ConnectionArguments;
 use std::collections::BTreeMap;
 use std::io::{BufWriter, Write};
 

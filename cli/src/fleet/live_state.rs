@@ -1,11 +1,9 @@
 //! Asks the gateways which sites and links work, for the commands that choose links.
 
-use super::change::ChangeOptions;
 use anyhow::{Context, Result};
 use nexbridge_api::Status;
 use nexbridge_api::mesh::LinkState;
 use nexbridge_client::GatewayClient;
-use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::topology::LiveState;
 use nexbridge_types::{Manifest, NodeId};
 use std::collections::BTreeSet;
@@ -54,18 +52,4 @@ pub fn fetch_live_state(manifest: &Manifest, client: &GatewayClient) -> Result<L
         dead_links: dead_links.collect::<Result<_>>()?,
         excluded_sites: excluded_ids.map(NodeId).collect(),
     })
-}
-
-/// Gives `authority` the live state, if the options allow that and a gateway has it.
-pub fn load_live_state(authority: &mut Authority, options: &ChangeOptions) -> Result<()> {
-    if !options.no_publish {
-        match fetch_live_state(
-            authority.get_manifest(),
-            &options.connection.create_client()?,
-        ) {
-            Ok(live) => authority.set_live_state(live),
-            Err(error) => eprintln!("warning: {error:#}, so every site and link is taken to work"),
-        }
-    }
-    Ok(())
 }

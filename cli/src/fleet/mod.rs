@@ -43,7 +43,7 @@ enum Command {
     /// Wait until nodes of this host have joined the fleet, or fail with the cause
     Wait(restart::WaitArguments),
     /// List the releases that the nodes run, and the nodes that are behind
-    Versions(nexbridged::gateway::ConnectionArguments),
+    Versions(nexbridged::connection::ConnectionArguments),
     /// Raise the protocol level, after which no node can go back to a release without it
     Activate(levels::ActivateArguments),
     /// Set the fleet time to this machine's clock, for the intervals that have not ended

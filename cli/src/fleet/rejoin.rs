@@ -6,7 +6,7 @@ use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::host::HostPlan;
 use nexbridge_site::control::fetch_status_fields;
 use nexbridge_types::NodeId;
-use nexbridged::gateway::ConnectionArguments;
+use nexbridged::connection::ConnectionArguments;
 use serde::Deserialize;
 use std::time::{Duration, Instant};
 

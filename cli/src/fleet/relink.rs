@@ -1,8 +1,8 @@
 //! `nexbridge fleet relink`.
 
-use super::change::{ChangeOptions, commit_live_change, publish_signed_revisions};
+use super::change::{ChangeOptions, commit_live_change, load_live_state, publish_signed_revisions};
 use super::format_list;
-use super::live_state::{fetch_live_state, load_live_state};
+use super::live_state::fetch_live_state;
 use anyhow::{Context, Result};
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::authority::Authority;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::host::{HostPlan, restart_processes};
 use nexbridge_types::NodeId;
-use nexbridged::gateway::ConnectionArguments;
+use nexbridged::connection::ConnectionArguments;
 use std::time::Duration;
 
 /// A batch of a rolling restart holds one site in this many. The others take over its power.

@@ -6,7 +6,7 @@ use nexbridge_api::Status;
 use nexbridge_api::quantity::format_time;
 use nexbridge_fleet::host::wait_until;
 use nexbridge_node::read_wall_clock;
-use nexbridged::gateway::OperatorArguments;
+use nexbridged::connection::OperatorArguments;
 
 /// This machine's clock agrees with others if it is this close to them.
 const MAX_DIFFERENCE_MS: u64 = 5_000;

@@ -14,7 +14,7 @@ use nexbridge_settlement::gateway::PriceChange;
 use nexbridge_settlement::{Price, Schedule};
 use nexbridge_tables::table::format_number;
 use nexbridge_types::FleetTime;
-use nexbridged::gateway::{ConnectionArguments, OperatorArguments};
+use nexbridged::connection::{ConnectionArguments, OperatorArguments};
 use std::path::PathBuf;
 use std::process::ExitCode;
 

@@ -6,7 +6,7 @@ use nexbridge_api::quantity::parse_power;
 use nexbridge_client::BaselineEdit;
 use nexbridge_types::Power;
 use nexbridge_types::baseline::{ChargeTarget, RECOVERY_LEAD_RANGE_S};
-use nexbridged::gateway::{OperatorArguments, parse_hold};
+use nexbridged::connection::{OperatorArguments, parse_hold};
 use std::process::ExitCode;
 use std::time::Duration;
 

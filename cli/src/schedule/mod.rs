@@ -17,7 +17,7 @@ use nexbridge_fleet::host::wait_until;
 use nexbridge_tables::table::format_number;
 use nexbridge_types::baseline::{BaselineOrder, ScheduleStep};
 use nexbridge_types::{FleetTime, Power};
-use nexbridged::gateway::{ConnectionArguments, OperatorArguments};
+use nexbridged::connection::{ConnectionArguments, OperatorArguments};
 use std::path::PathBuf;
 use std::process::ExitCode;
 

@@ -1,8 +1,8 @@
 //! The device file, which says where a device's values are and how it takes a setpoint.
 
-use crate::measurement::list_points;
 use crate::modbus::MAX_READ_COUNT;
-use crate::point::PointType;
+use crate::point_type::PointType;
+use crate::register_map::Schedule;
 use crate::{Point, REVERT_TIMEOUT};
 use nexbridge_types::battery::TimerTolerance;
 use serde::Deserialize;
@@ -13,6 +13,7 @@ use std::time::Duration;
 pub const DEFAULT_BATTERY_DEVICE: &str = "sunspec-704";
 pub const DEFAULT_METER_DEVICE: &str = "sunspec-meter";
 pub(crate) const MAX_WATCHDOG_S: u16 = 60;
+const IDENTITY_POINT_NAMES: [&str; 4] = ["1.Mn", "1.Md", "1.Vr", "1.SN"];
 /// The controller cannot follow a command with fewer writes.
 const MAX_WRITE_INTERVAL_MS: u16 = 2_000;
 /// With longer pauses, one setpoint and one poll would take longer than the dispatch deadline of 10 s.
@@ -361,6 +362,60 @@ fn merge_tables(text: &str) -> Result<toml::Table, String> {
     };
     merged.extend(table);
     Ok(merged)
+}
+
+/// Returns every point to read, with its scale factor.
+pub(crate) fn list_points(description: &DeviceDescription) -> Vec<(Point, Schedule)> {
+    let mut points = Vec::new();
+    let mut add_point = |point: &Point, schedule| {
+        points.push((*point, schedule));
+        points.extend(point.get_scale_point().map(|point| (point, schedule)));
+    };
+    for (list, schedule) in [
+        (&description.power, Schedule::EveryPoll),
+        (&description.discharged_energy, Schedule::EveryPoll),
+        (&description.charged_energy, Schedule::EveryPoll),
+        (&description.charge_percent, Schedule::Level),
+        (&description.percent_of, Schedule::BeforeWrite),
+        (&description.capacity, Schedule::Periodic),
+        (&description.max_charge, Schedule::Periodic),
+        (&description.max_discharge, Schedule::Periodic),
+    ] {
+        list.iter().for_each(|point| add_point(point, schedule));
+    }
+    let scale_points = description.find_power_points();
+    for point in scale_points.filter_map(Point::get_scale_point) {
+        add_point(&point, Schedule::BeforeWrite);
+    }
+    let start_points = (description.start.iter())
+        .map(|step| (step.when.as_ref()).map_or(&step.point, |condition| &condition.point));
+    let settings = (description.setpoint.iter()).filter(|entry| entry.get_setting().is_some());
+    for point in (description.faults.iter().map(|fault| &fault.point))
+        .chain(start_points)
+        .chain(settings.map(|entry| &entry.point))
+        .chain(description.find_timer())
+        .chain(&description.heartbeat)
+    {
+        add_point(point, Schedule::Periodic);
+    }
+    if points.iter().any(|(point, _)| point.model.is_some()) {
+        points.extend(get_identity_points().map(|point| (point, Schedule::Identity)));
+    }
+    points
+}
+
+/// Returns the points that limit or stop the battery.
+pub(crate) fn list_constraint_points(
+    description: &DeviceDescription,
+) -> impl Iterator<Item = &Point> {
+    (description.faults.iter().map(|fault| &fault.point))
+        .chain(&description.max_charge)
+        .chain(&description.max_discharge)
+        .chain(&description.percent_of)
+}
+
+pub(crate) fn get_identity_points() -> [Point; 4] {
+    IDENTITY_POINT_NAMES.map(|name| Point::from_name(name).expect("model 1 is in the table"))
 }
 
 #[cfg(test)]

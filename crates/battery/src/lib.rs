@@ -10,6 +10,7 @@ mod interface;
 mod measurement;
 pub mod modbus;
 mod point;
+mod point_type;
 mod register_map;
 pub mod sunspec;
 

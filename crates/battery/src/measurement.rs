@@ -1,7 +1,7 @@
 //! Decodes a device's registers according to its description.
 
-use crate::description::Fault;
-use crate::register_map::{RegisterMap, Schedule};
+use crate::description::{Fault, get_identity_points};
+use crate::register_map::RegisterMap;
 use crate::{ChargeOffset, DeviceDescription, DeviceError, Point, TrueCharge};
 use nexbridge_types::{BatteryReading, Energy, MeterId, MeterSource, Power};
 
@@ -9,7 +9,6 @@ use nexbridge_types::{BatteryReading, Energy, MeterId, MeterSource, Power};
 const MAX_MAGNITUDE: f64 = 1e15;
 /// A battery management system may report a full or empty battery this far beyond 0 to 100%.
 const MAX_CHARGE_EXCESS_PERCENT: f64 = 5.0;
-const IDENTITY_POINT_NAMES: [&str; 4] = ["1.Mn", "1.Md", "1.Vr", "1.SN"];
 
 /// One poll of a battery, before the charge offset is applied.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -70,60 +69,6 @@ pub(crate) struct MeterSample {
     pub power_range: Option<Power>,
     /// `None` if the description has no energy points.
     pub energy: Option<EnergyCounters>,
-}
-
-/// Returns every point to read, with its scale factor.
-pub(crate) fn list_points(description: &DeviceDescription) -> Vec<(Point, Schedule)> {
-    let mut points = Vec::new();
-    let mut add_point = |point: &Point, schedule| {
-        points.push((*point, schedule));
-        points.extend(point.get_scale_point().map(|point| (point, schedule)));
-    };
-    for (list, schedule) in [
-        (&description.power, Schedule::EveryPoll),
-        (&description.discharged_energy, Schedule::EveryPoll),
-        (&description.charged_energy, Schedule::EveryPoll),
-        (&description.charge_percent, Schedule::Level),
-        (&description.percent_of, Schedule::BeforeWrite),
-        (&description.capacity, Schedule::Periodic),
-        (&description.max_charge, Schedule::Periodic),
-        (&description.max_discharge, Schedule::Periodic),
-    ] {
-        list.iter().for_each(|point| add_point(point, schedule));
-    }
-    let scale_points = description.find_power_points();
-    for point in scale_points.filter_map(Point::get_scale_point) {
-        add_point(&point, Schedule::BeforeWrite);
-    }
-    let start_points = (description.start.iter())
-        .map(|step| (step.when.as_ref()).map_or(&step.point, |condition| &condition.point));
-    let settings = (description.setpoint.iter()).filter(|entry| entry.get_setting().is_some());
-    for point in (description.faults.iter().map(|fault| &fault.point))
-        .chain(start_points)
-        .chain(settings.map(|entry| &entry.point))
-        .chain(description.find_timer())
-        .chain(&description.heartbeat)
-    {
-        add_point(point, Schedule::Periodic);
-    }
-    if points.iter().any(|(point, _)| point.model.is_some()) {
-        points.extend(get_identity_points().map(|point| (point, Schedule::Identity)));
-    }
-    points
-}
-
-/// Returns the points that limit or stop the battery.
-pub(crate) fn list_constraint_points(
-    description: &DeviceDescription,
-) -> impl Iterator<Item = &Point> {
-    (description.faults.iter().map(|fault| &fault.point))
-        .chain(&description.max_charge)
-        .chain(&description.max_discharge)
-        .chain(&description.percent_of)
-}
-
-fn get_identity_points() -> [Point; 4] {
-    IDENTITY_POINT_NAMES.map(|name| Point::from_name(name).expect("model 1 is in the table"))
 }
 
 impl Identity {

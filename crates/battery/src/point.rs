@@ -1,23 +1,9 @@
 //! One value in a device's registers: where it is, and how it is encoded.
 
+use crate::point_type::PointType;
 use crate::sunspec::points::{POINTS, normalize_model_id};
 use serde::Deserialize;
 use std::fmt;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub(crate) enum PointType {
-    Int16,
-    Uint16,
-    Int32,
-    Uint32,
-    Uint64,
-    Float32,
-    Float64,
-    /// A string in this many registers.
-    #[serde(skip)]
-    Text(u16),
-}
 
 /// A device file gives it as a table of these fields, or as a SunSpec name such as `"701.W"`.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]

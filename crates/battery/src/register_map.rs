@@ -1,8 +1,8 @@
 //! Groups a device's points into reads, and keeps the registers that they returned.
 
 use crate::modbus::{Exception, Request, Response};
+use crate::sunspec::Model;
 use crate::sunspec::ScaleFactor;
-use crate::sunspec::discovery::Model;
 use crate::{DeviceError, Point};
 use nexbridge_types::Instant;
 use std::mem;

@@ -1,6 +1,6 @@
 //! `nexbridge iec104`.
 
-use crate::gateway::{OperatorArguments, parse_hold};
+use crate::connection::{OperatorArguments, parse_hold};
 use nexbridge_iec104::{StationOptions, run_station};
 use std::net::{IpAddr, SocketAddr};
 use std::process::ExitCode;

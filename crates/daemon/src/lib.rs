@@ -6,8 +6,9 @@
 #[macro_use]
 pub mod output;
 
+pub mod connection;
 pub mod connectivity;
-pub mod gateway;
+mod gateway;
 mod iec104;
 mod launch;
 mod ledger;

@@ -1,11 +1,12 @@
 //! The phase in which a replica runs Raft. It connects `noraft` to the storage, the timers and the wire.
 
 use crate::context::Context;
-use crate::message::{Body, Entry, Suffix};
+use crate::message::Body;
 use crate::outline::{Marker, Position, build_config, to_raft_id};
 use crate::pipeline::Pipeline;
 use crate::read_index::{ReadReplies, ReadReply};
 use crate::storage::Storage;
+use crate::suffix::{Entry, Suffix};
 use crate::voters::filter_gateways;
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::{GatewaySet, Instant};

@@ -1,8 +1,10 @@
 //! What the phases of a replica share.
 
 use crate::Membership;
+use crate::damage::Repair;
 use crate::message::{Body, Transmit};
-use crate::repair::Repair;
+use crate::snapshot::{CompactedPrefix, Snapshot};
+use crate::storage::get_snapshot_index;
 use crate::storage::{DurableState, Incarnation, Storage};
 use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
@@ -45,5 +47,27 @@ impl Context {
 
     pub fn send(&mut self, peer: u8, body: Body) {
         self.transmits.push_back(Transmit::new(peer, body));
+    }
+
+    /// Returns whether `prefix` has replaced the log. An entry that conflicts with a committed one, or follows
+    /// such an entry, can never be committed.
+    pub fn install_prefix(
+        &mut self,
+        prefix: &CompactedPrefix,
+        storage: &mut impl Storage,
+    ) -> io::Result<bool> {
+        let position = prefix.outline.get_last_position();
+        let is_replaced = !self.state.outline.contains(position);
+        if is_replaced {
+            self.state.outline.clone_from(&prefix.outline);
+            storage.write_state(&self.state)?;
+        }
+        if position.index > get_snapshot_index(storage) {
+            storage.write_snapshot(Snapshot {
+                position,
+                content: prefix.content.clone(),
+            })?;
+        }
+        Ok(is_replaced)
     }
 }

@@ -11,6 +11,7 @@
 
 mod consensus;
 mod context;
+mod damage;
 mod message;
 #[cfg(test)]
 mod model_check;
@@ -23,6 +24,7 @@ mod replica;
 mod resumption;
 mod snapshot;
 mod storage;
+mod suffix;
 mod voters;
 
 pub use message::{Message, Payload, Transmit};

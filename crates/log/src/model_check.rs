@@ -8,7 +8,7 @@
 mod five_gateways;
 
 use crate::message::Body;
-use crate::snapshot::get_snapshot_index;
+use crate::storage::get_snapshot_index;
 use crate::{Membership, MemoryStorage, Message, Position, Replica, Snapshot, State, Storage};
 use nexbridge_types::{GatewaySet, Instant};
 use std::collections::{BTreeMap, HashMap};

@@ -10,9 +10,10 @@
 //! lacks that entry, so its quorum has a member that refuses it, or that has already raised the leader's term to its own.
 
 use crate::context::Context;
-use crate::message::{Body, Entry, Fetch, Status, Suffix};
+use crate::message::{Body, Fetch, Status};
 use crate::outline::{Marker, Position};
 use crate::storage::Storage;
+use crate::suffix::{Entry, Suffix};
 use crate::voters::filter_gateways;
 use nexbridge_types::{GatewaySet, Instant};
 use rand::Rng;

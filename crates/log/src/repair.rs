@@ -3,53 +3,20 @@
 //! Two logs with a common position have the same entries up to it, so any replica can answer in any phase.
 
 use crate::context::Context;
-use crate::message::{Body, Entry, Fetch, Suffix};
+use crate::damage::MAX_DAMAGED_COUNT;
+use crate::message::{Body, Fetch};
 use crate::outline::Position;
-use crate::snapshot::get_snapshot_index;
-use crate::storage::{DamagedCommand, Storage, catch_damage};
+use crate::storage::get_snapshot_index;
+use crate::storage::{Storage, catch_damage};
+use crate::suffix::{Entry, Suffix};
 use nexbridge_types::{GatewaySet, Instant};
 use rand::seq::IteratorRandom;
-use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::time::Duration;
 
 const REPAIR_PERIOD: Duration = Duration::from_millis(100);
 /// The bytes that one period reads in search of further damage.
 const MAX_SCAN_LENGTH: usize = 1 << 20;
-/// A later read reports any further command again.
-const MAX_DAMAGED_COUNT: usize = 32;
-
-#[derive(Clone, Default)]
-pub(crate) struct Repair {
-    /// The end of the file's range of indexes, by the index of each damaged command.
-    damaged: BTreeMap<u64, u64>,
-    /// The first unchecked index of each file with damage, by the end of its range.
-    unchecked: BTreeMap<u64, u64>,
-    /// The gateways that have yet to answer a request.
-    pub busy_peers: GatewaySet,
-    /// By gateway index, a `Fetch` that starts with a damaged command.
-    deferred_fetches: BTreeMap<u8, Fetch>,
-    deadline: Instant,
-}
-
-impl Repair {
-    pub fn insert_damage(&mut self, damage: DamagedCommand) {
-        let Range { start, end } = damage.file_indexes;
-        if self.damaged.len() < MAX_DAMAGED_COUNT {
-            self.damaged.insert(damage.index, end);
-        }
-        self.unchecked.entry(end).or_insert(start);
-    }
-
-    pub fn iterate_damaged_indexes(&self) -> impl Iterator<Item = u64> {
-        self.damaged.keys().copied()
-    }
-
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        (!self.damaged.is_empty() || !self.unchecked.is_empty()).then_some(self.deadline)
-    }
-}
 
 impl Context {
     /// Returns as many entries after `previous_index`, up to `last_index`, as fit one message and precede

@@ -2,12 +2,12 @@
 
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::damage::Repair;
 use crate::message::{Body, Message, Status, Transmit};
 use crate::outline::Outline;
 use crate::pipeline::Pipeline;
 use crate::read_index::ReadIndex;
 use crate::recovery::{Recovery, Step};
-use crate::repair::Repair;
 use crate::resumption::Resumption;
 use crate::storage::{Storage, catch_damage};
 use crate::{MAX_COMMAND_LENGTH, Membership};

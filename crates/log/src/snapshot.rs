@@ -3,11 +3,8 @@
 //! The outline is never compacted, so elections, recovery and the matching of logs do not depend on snapshots. A
 //! replica sends one only instead of a command that it cannot read.
 
-use crate::context::Context;
 use crate::outline::{Outline, Position};
-use crate::storage::Storage;
 use serde::{Deserialize, Serialize};
-use std::io;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -34,34 +31,5 @@ impl CompactedPrefix {
             outline,
             content: snapshot.content.clone(),
         }
-    }
-}
-
-/// Returns 0 if there is no snapshot.
-pub(crate) fn get_snapshot_index(storage: &impl Storage) -> u64 {
-    (storage.get_snapshot()).map_or(0, |snapshot| snapshot.position.index)
-}
-
-impl Context {
-    /// Returns whether `prefix` has replaced the log. An entry that conflicts with a committed one, or follows
-    /// such an entry, can never be committed.
-    pub fn install_prefix(
-        &mut self,
-        prefix: &CompactedPrefix,
-        storage: &mut impl Storage,
-    ) -> io::Result<bool> {
-        let position = prefix.outline.get_last_position();
-        let is_replaced = !self.state.outline.contains(position);
-        if is_replaced {
-            self.state.outline.clone_from(&prefix.outline);
-            storage.write_state(&self.state)?;
-        }
-        if position.index > get_snapshot_index(storage) {
-            storage.write_snapshot(Snapshot {
-                position,
-                content: prefix.content.clone(),
-            })?;
-        }
-        Ok(is_replaced)
     }
 }

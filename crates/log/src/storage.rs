@@ -1,9 +1,9 @@
 //! What a replica keeps on its disk.
 
 use crate::MAX_COMMAND_LENGTH;
-use crate::message::{Entry, Suffix};
 use crate::outline::Outline;
-use crate::snapshot::{CompactedPrefix, Snapshot, get_snapshot_index};
+use crate::snapshot::{CompactedPrefix, Snapshot};
+use crate::suffix::{Entry, Suffix};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
@@ -197,4 +197,9 @@ impl DurableState {
         }
         storage.write_state(self)
     }
+}
+
+/// Returns 0 if there is no snapshot.
+pub(crate) fn get_snapshot_index(storage: &impl Storage) -> u64 {
+    (storage.get_snapshot()).map_or(0, |snapshot| snapshot.position.index)
 }

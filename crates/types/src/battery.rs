@@ -1,6 +1,6 @@
 //! What the mesh may know about a battery. The true charge level is not part of it.
 
-use crate::inverter::Cause;
+use crate::cause::Cause;
 use crate::{Energy, MeterId, Power};
 use serde::{Deserialize, Serialize};
 use std::fmt;

@@ -2,6 +2,7 @@
 
 pub mod baseline;
 pub mod battery;
+mod cause;
 mod encoded;
 pub mod inlets;
 pub mod inverter;

@@ -1,10 +1,12 @@
 //! Seeded property tests of discovery, decoding and encoding on arbitrary register contents.
 
 use super::control::{Control, compute_setpoint_step};
-use crate::measurement::{MeterSample, decode_charge, find_fault, list_points};
+use crate::description::list_points;
+use crate::measurement::{MeterSample, decode_charge, find_fault};
 use crate::modbus::{Exception, MAX_READ_COUNT, Request, Response};
 use crate::register_map::RegisterMap;
-use crate::sunspec::discovery::{Discovery, Model};
+use crate::sunspec::Model;
+use crate::sunspec::discovery::Discovery;
 use crate::{DeviceDescription, Identity, Ratings};
 use nexbridge_types::{Instant, Power};
 use proptest::collection::vec;

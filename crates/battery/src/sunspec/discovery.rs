@@ -1,5 +1,6 @@
 //! Finds the SunSpec marker and follows the model chain, one request at a time.
 
+use super::Model;
 use super::points::normalize_model_id;
 use crate::modbus::{Exception, Request, Response};
 use crate::register_map::RegisterMap;
@@ -11,15 +12,6 @@ const MARKER: [u16; 2] = [0x5375, 0x6e53];
 const BASE_ADDRESSES: [u16; 3] = [40_000, 0, 50_000];
 const END_MODEL_ID: u16 = 0xffff;
 const MAX_MODEL_COUNT: usize = 128;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Model {
-    pub id: u16,
-    /// The address of the id register.
-    pub address: u16,
-    /// It includes the id and length registers.
-    pub register_count: u16,
-}
 
 /// The header after the last model.
 #[derive(Clone)]

@@ -47,3 +47,12 @@ impl ScaleFactor {
         self.decode(self.encode(value).round())
     }
 }
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Model {
+    pub id: u16,
+    /// The address of the id register.
+    pub address: u16,
+    /// It includes the id and length registers.
+    pub register_count: u16,
+}

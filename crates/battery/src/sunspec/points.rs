@@ -1,6 +1,6 @@
 //! The SunSpec points that a device file may name.
 
-use crate::point::PointType::{self, Int16, Int32, Text, Uint16, Uint32, Uint64};
+use crate::point_type::PointType::{self, Int16, Int32, Text, Uint16, Uint32, Uint64};
 
 /// The name, the offset from the model's id register, the type, and the offset of the scale factor.
 pub(crate) const POINTS: &[(&str, u16, PointType, Option<u16>)] = &[

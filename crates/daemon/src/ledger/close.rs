@@ -2,7 +2,7 @@
 
 use super::approve::read_authority_key;
 use super::arguments::FormatName;
-use crate::gateway::ConnectionArguments;
+use crate::connection::ConnectionArguments;
 use anyhow::{Context, Result, ensure};
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::read_current_manifest;

@@ -1,11 +1,6 @@
 //! Runs blocking jobs outside the thread that serves setpoints. Each class of job has its own quota of
 //! threads, so that jobs that wait for a hung disk delay no other class.
 
-use super::state::GatewayState;
-use axum::Json;
-use axum::response::{IntoResponse, Response};
-use nexbridge_api::{ErrorResponse, Refusal, RefusalCode};
-use serde::Serialize;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 
@@ -43,20 +38,4 @@ impl ThreadQuotas {
         })
         .await?
     }
-}
-
-/// Runs `job` and encodes its result on a thread of `class`.
-pub(super) async fn run_blocking<T: Serialize>(
-    state: Arc<GatewayState>,
-    class: JobClass,
-    job: impl FnOnce(&GatewayState) -> anyhow::Result<T> + Send + 'static,
-) -> Result<Response, ErrorResponse> {
-    let error_code = match class {
-        JobClass::HistoryRead | JobClass::OutageList => RefusalCode::Unavailable,
-        JobClass::ManifestUpdate => RefusalCode::InvalidRequest,
-    };
-    let job_state = state.clone();
-    let build_response = move || job(&job_state).map(|body| Json(body).into_response());
-    (state.thread_quotas.run_job(class, build_response).await)
-        .map_err(|error| ErrorResponse(Refusal::new(error_code, format!("{error:#}"))))
 }

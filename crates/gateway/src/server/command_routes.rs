@@ -1,7 +1,7 @@
 //! The routes of the signed commands, and their OpenAPI description. They share one handler.
 
 use super::commands::submit_command;
-use super::routes::SharedState;
+use super::handler::SharedState;
 use super::state::GatewayState;
 use axum::extract::{Request, State};
 use axum::routing::post;

@@ -9,11 +9,14 @@ mod dashboard;
 #[cfg(test)]
 mod golden_bytes;
 mod grid_meter;
+mod handler;
 mod history;
 mod listener;
 mod mesh;
+mod mesh_analysis;
 mod metrics;
 mod monitor;
+mod recent_commands;
 mod routes;
 mod settlement;
 mod state;
@@ -192,8 +195,8 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         http_runtime.spawn(monitor::monitor_certificate(state.clone(), certificate));
     }
     http_runtime.spawn(monitor::monitor_fleet(state.clone()));
-    http_runtime.spawn(mesh::monitor_mesh(state.clone()));
-    http_runtime.spawn(mesh::monitor_unfiled_sites(state.clone()));
+    http_runtime.spawn(mesh_analysis::monitor_mesh(state.clone()));
+    http_runtime.spawn(mesh_analysis::monitor_unfiled_sites(state.clone()));
     http_runtime.spawn(listener.serve(state.clone()));
     std::thread::scope(|scope| {
         scope.spawn(|| writer.process_requests(storage_queue));

@@ -1,12 +1,12 @@
 //! The HTTP handlers and their OpenAPI description.
 
 use super::access::{AccessPolicy, check_access};
-use super::blocking::{JobClass, run_blocking};
+use super::blocking::JobClass;
 use super::command_routes::{CommandDescription, build_command_router};
 use super::dashboard::build_dashboard_router;
+use super::handler::{SharedState, read_body, run_blocking};
 use super::state::{GatewayState, Notification};
 use super::{history, settlement};
-use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::http::header;
@@ -28,8 +28,6 @@ use utoipa::{IntoParams, OpenApi};
 
 const MAX_SUBSCRIBER_COUNT: usize = 64;
 const MANIFEST_BODY_TIMEOUT: Duration = Duration::from_secs(30);
-
-pub(super) type SharedState = State<Arc<GatewayState>>;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -92,30 +90,6 @@ pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Ro
         .merge(build_dashboard_router())
         .layer(middleware::from_fn_with_state(policy, check_access))
         .with_state(state)
-}
-
-fn build_invalid_request(message: String) -> Refusal {
-    Refusal::new(RefusalCode::InvalidRequest, message)
-}
-
-/// Every route that has a body reads it with this, so that a stalled client is disconnected.
-pub(super) async fn read_body(
-    request: Request,
-    max_length: usize,
-    timeout: Duration,
-) -> Result<Bytes, Refusal> {
-    let body = axum::body::to_bytes(request.into_body(), max_length);
-    let body = tokio::time::timeout(timeout, body).await.map_err(|_| {
-        Refusal::new(
-            RefusalCode::Timeout,
-            format!("the body took more than {timeout:?}"),
-        )
-    })?;
-    body.map_err(|error| {
-        build_invalid_request(format!(
-            "cannot read a body of at most {max_length} bytes: {error}"
-        ))
-    })
 }
 
 /// Get commanded and delivered power, the shortfall and the unreachable capacity

@@ -1,10 +1,10 @@
 //! The state that the node's thread, the HTTP handlers and the storage thread share.
 
 use super::blocking::ThreadQuotas;
-use super::commands::RecentCommands;
 use super::history::{HistoryReader, Record};
 use super::mesh::MeshMonitor;
 use super::metrics::{ProcessHealth, RequestMetrics};
+use super::recent_commands::RecentCommands;
 use super::settlement::{PoolHandle, find_inlet_alarm};
 use super::storage::Storage;
 use super::tls::Certificate;

@@ -1,10 +1,9 @@
 //! The thread that drives the settlement state machine.
 
 use super::WaitForDispatch;
-use super::store::Job;
 use crate::adjustment::APPROVAL_FILE_NAME;
 use nexbridge_migration::ledger::recovery;
-use nexbridge_settlement::store::StoreResponse;
+use nexbridge_settlement::store::{StoreRequest, StoreResponse};
 use nexbridge_settlement::{Approval, Interval, SiteSettlement};
 use nexbridge_types::{Instant, NodeId, RoundReport, Service, ServiceEvent, ServiceOutput, Signed};
 use std::collections::BTreeMap;
@@ -239,4 +238,10 @@ impl MachineThread {
         }
         Some(())
     }
+}
+
+/// One is outstanding at a time.
+pub(super) enum Job {
+    Store(Box<StoreRequest>),
+    Recovery(NodeId, recovery::Event),
 }

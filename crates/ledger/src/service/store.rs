@@ -2,16 +2,16 @@
 
 use super::WaitForDispatch;
 use super::log_replicas::{read_replicas, write_replicas};
-use super::machine::Input;
+use super::machine::{Input, Job};
 use super::scrubber::Scrubber;
 use crate::adjustment::{APPROVAL_FILE_NAME, read_signed_file};
 use crate::database::{LEDGER_FILE_NAME, LedgerWriter, Owner, repair_ledger};
 use crate::error::ErrorKind;
 use crate::saved_trace::append_saved_entries;
-use nexbridge_migration::ledger::recovery::{Event, Recovery};
+use nexbridge_migration::ledger::recovery::Recovery;
 use nexbridge_settlement::Price;
 use nexbridge_settlement::store::{StoreRequest, StoreResponse};
-use nexbridge_types::{NodeId, ServiceOutput};
+use nexbridge_types::ServiceOutput;
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
@@ -19,12 +19,6 @@ use std::time::Duration;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A lasting error is logged on every this many retries.
 const RETRIES_PER_LOG: u64 = 60;
-
-/// One is outstanding at a time.
-pub(super) enum Job {
-    Store(Box<StoreRequest>),
-    Recovery(NodeId, Event),
-}
 
 pub(super) struct StoreThread {
     pub directory: PathBuf,

@@ -1,6 +1,6 @@
 //! Compares the two copies of each record between sites.
 
-use super::site::describe_problem;
+use super::problem::describe_problem;
 use crate::findings::Findings;
 use nexbridge_settlement::{Amount, Interval, Sequence};
 use nexbridge_types::NodeId;

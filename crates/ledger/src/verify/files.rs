@@ -2,7 +2,8 @@
 
 use super::copies::{get_window_index, get_window_intervals};
 use super::lock;
-use super::site::{SiteAudit, describe_problem};
+use super::problem::describe_problem;
+use super::site::SiteAudit;
 use crate::LedgerReader;
 use crate::adjustment::{AdjustedLedger, read_adjusted_ledger};
 use crate::error::{ErrorKind, LedgerError};

@@ -6,6 +6,7 @@
 mod chain;
 mod copies;
 mod files;
+mod problem;
 mod receipt;
 mod site;
 

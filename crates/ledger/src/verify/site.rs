@@ -3,16 +3,16 @@
 use super::Audit;
 use super::chain::{Chain, check_predecessor, find_unsaved_interval};
 use super::copies::{Copies, RecordCopy};
+use super::problem::{ReceiptKey, describe_problem};
 use super::receipt::{CheckedReceipt, check_entry, check_rows};
 use crate::export::RecordRow;
 use crate::findings::Findings;
 use crate::receipts::OpenedEntry;
-use nexbridge_settlement::{Interval, Sequence};
+use nexbridge_settlement::Interval;
 use nexbridge_types::NodeId;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 
-type ReceiptKey = (NodeId, Sequence);
 type Verdict = (ReceiptKey, Interval, Result<CheckedReceipt, String>);
 
 /// A site's ledger and its exports must each be complete, and agree.
@@ -26,14 +26,6 @@ pub(super) struct SiteAudit<'a> {
     pub audit: &'a Audit<'a>,
     chains: BTreeMap<(NodeId, Source), Chain>,
     pub findings: Findings,
-}
-
-pub(super) fn describe_problem(
-    (site, sequence): ReceiptKey,
-    interval: Interval,
-    problem: &str,
-) -> String {
-    format!("site {site}, receipt {sequence}, interval {interval}: {problem}")
 }
 
 impl<'a> SiteAudit<'a> {

@@ -1,7 +1,7 @@
 //! Which entry sites are absent, and so which the log should exclude. See [`super::book::Exclusions`].
 
-use super::book::Exclusions;
 use super::command::Command;
+use super::exclusion_list::Exclusions;
 use nexbridge_types::{Instant, Manifest, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,9 +1,9 @@
 //! The commands in the log. They are stored, so variants may only be appended.
 
-use super::book::{ExcludedSites, ExclusionList};
+use super::bundle::BundleId;
 use super::claim::{Claim, PeriodSums};
+use super::exclusion_list::{ExcludedSites, ExclusionList};
 use super::prices::PriceList;
-use super::store::BundleId;
 use crate::{Acknowledgement, Header, Interval, Sequence, decode, encode};
 use nexbridge_log::Storage;
 use nexbridge_types::{Level, NodeId, SUPPORTED_LEVELS, Signed};

@@ -1,9 +1,10 @@
 //! Verifies what sites send, and holds it until it is in the log.
 
-use super::book::ExclusionList;
-use super::claim::{Bundler, Claim, PeriodSums, Submission};
+use super::bundle::BundleId;
+use super::bundler::{Bundler, Submission};
+use super::claim::{Claim, PeriodSums};
 use super::command::Item;
-use super::store::BundleId;
+use super::exclusion_list::ExclusionList;
 use crate::codec::compute_encoded_length;
 use crate::transport::call::compute_retry_period;
 use crate::{

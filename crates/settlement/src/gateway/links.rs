@@ -1,12 +1,13 @@
 //! A gateway's neighbors, and the messages between gateways.
 
 use super::attendance::AttendanceReport;
+use super::bundle::BundleId;
 use super::certificates::Subject;
 use super::command::Item;
 use super::prices::PriceList;
 use super::replies::Query;
+use super::store::FileName;
 use super::tables::StoredSignature;
-use super::transfers::Part;
 use crate::transport::message::{Message, Reply, RequestId, encode_tagged};
 use crate::transport::routes::UNREACHABLE;
 use crate::{Acknowledgement, Certified, Header, encode};
@@ -161,4 +162,10 @@ impl Links {
             self.send_to_gateways(&PeerMessage::SignatureRequest(batch.to_vec()));
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Part {
+    Bundle(BundleId),
+    Chunk(FileName, u64),
 }

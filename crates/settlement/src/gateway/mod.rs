@@ -2,7 +2,8 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `command`, `claim` | What the log contains |
+//! | `command`, `claim`, `exclusion_list` | What the log contains |
+//! | `bundle`, `bundler` | The receipts' bodies, which bypass the log |
 //! | `store`, `tables` | The state, the receipts and their files, and the typed rows |
 //! | `transfers` | Bundles and files on their way between gateways |
 //! | `book` | The deterministic state that results from the commands |
@@ -23,11 +24,14 @@
 
 mod attendance;
 mod book;
+mod bundle;
+mod bundler;
 mod certificates;
 mod claim;
 mod command;
 mod delivery;
 mod entry_sites;
+mod exclusion_list;
 mod inbox;
 mod inlet_links;
 mod leader;
@@ -49,8 +53,9 @@ mod tables;
 mod transfers;
 mod tunnels;
 
-pub(crate) use book::is_genuine_exclusion_replica;
-pub use claim::Bundler;
+pub use bundle::BundleId;
+pub use bundler::Bundler;
+pub(crate) use exclusion_list::is_genuine_exclusion_replica;
 pub use linked_pool::LinkedPool;
 pub use nexbridge_log::{Membership, is_quorum};
 pub use parallel::Workers;
@@ -58,7 +63,7 @@ pub use peer_links::{PeerLinks, Recipient};
 pub use pool::{MAX_READ_INDEX_AGE, Pool, PoolStatus, build_withdrawal};
 pub use prices::{MAX_PRICE_CHANGE_COUNT, PriceChange, PriceError, PriceList, PriceOutcome};
 pub use queries::Queries;
-pub use store::{BundleId, Disk, FileKind, FileName, MemoryStore, Presence};
+pub use store::{Disk, FileKind, FileName, MemoryStore, Presence};
 
 #[cfg(test)]
 mod golden_bytes;

@@ -1,7 +1,8 @@
 //! Answers the sites' requests, and holds those whose answer has to wait for the log.
 
-use super::book::{Book, verify_exclusion_replica};
+use super::book::Book;
 use super::certificates::{BatchCache, Certifier};
+use super::exclusion_list::verify_exclusion_replica;
 use super::inbox::Inbox;
 use super::links::{Links, PeerMessage};
 use super::receipt_replicas::is_replica_needed;

@@ -1,8 +1,8 @@
 //! The typed rows of a gateway's store. A [`Table`] follows from the log alone, and is part of every snapshot. A
 //! [`LocalTable`] is one gateway's own.
 
-use super::book::Exclusions;
 use super::command::build_corruption_error;
+use super::exclusion_list::Exclusions;
 use super::prices::{PriceChange, PriceList};
 use super::store::Store;
 use crate::merkle::NodeHash;

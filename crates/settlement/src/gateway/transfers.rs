@@ -2,11 +2,11 @@
 //!
 //! Bundles and chunks verify themselves and are the same everywhere, so any gateway in any state can supply any.
 
-use super::links::{Links, PeerMessage};
-use super::store::{BundleId, Database, Disk, FileKind, FileName, Presence, Store};
+use super::bundle::BundleId;
+use super::links::{Links, Part, PeerMessage};
+use super::store::{Database, Disk, FileKind, FileName, Presence, Store};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::{GatewaySet, Instant};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
@@ -24,12 +24,6 @@ const MAX_COPIED_CHUNK_COUNT: usize = 64;
 const HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// After no connected gateway has had a part.
 const RETRY_DELAY: Duration = Duration::from_secs(30);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Part {
-    Bundle(BundleId),
-    Chunk(FileName, u64),
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Dependency {

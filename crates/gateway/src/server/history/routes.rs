@@ -1,7 +1,7 @@
 //! The routes that read the history.
 
-use crate::server::blocking::{JobClass, run_blocking};
-use crate::server::routes::SharedState;
+use crate::server::blocking::JobClass;
+use crate::server::handler::{SharedState, run_blocking};
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};

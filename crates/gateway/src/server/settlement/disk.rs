@@ -3,6 +3,7 @@
 
 mod archive;
 mod bundles;
+mod directory;
 mod files;
 mod migration;
 mod salvage;
@@ -11,6 +12,7 @@ pub(in crate::server) use archive::{Archive, USE_MARKER_NAME};
 pub(super) use salvage::{empty_store, salvage_log};
 
 use super::checksum::{append_checksum, build_corruption_error, verify_command};
+use super::corruption::convert_error;
 use super::rows::{ROW_SCHEMA, Row, read_value, verify_row, write_rows};
 use super::state_witness::{StateWitness, derive_witness_key};
 
@@ -20,7 +22,7 @@ use nexbridge_log::{DamagedCommand, DurableState, Snapshot, Storage};
 use nexbridge_settlement::gateway::{BundleId, Disk, FileName, Presence};
 use nexbridge_settlement::{FleetId, decode, encode};
 use nexbridge_types::SecretKey;
-use rusqlite::{Connection, ErrorCode, OptionalExtension};
+use rusqlite::{Connection, OptionalExtension};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
@@ -50,31 +52,6 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS entries (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS entry_copies (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS state_copy (id INTEGER PRIMARY KEY, content BLOB NOT NULL);";
-
-/// Corruption becomes [`io::ErrorKind::InvalidData`].
-pub(super) fn convert_error(error: rusqlite::Error) -> io::Error {
-    use rusqlite::Error::{
-        IntegralValueOutOfRange, InvalidColumnType, QueryReturnedNoRows, SqlInputError,
-        SqliteFailure,
-    };
-    let is_corrupt = match &error {
-        // The statements are constant, so only a damaged schema makes SQLite reject one.
-        SqliteFailure(error, _) | SqlInputError { error, .. } => {
-            matches!(
-                error.code,
-                ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase
-            ) || error.extended_code.get() == rusqlite::ffi::SQLITE_ERROR
-        }
-        error => matches!(
-            error,
-            InvalidColumnType(..) | IntegralValueOutOfRange(..) | QueryReturnedNoRows
-        ),
-    };
-    if is_corrupt {
-        return io::Error::new(io::ErrorKind::InvalidData, error);
-    }
-    io::Error::other(error)
-}
 
 /// Drops the kernel's clean copies of the pages of `file`, if its file system supports that.
 fn evict_file_pages(file: &File) {

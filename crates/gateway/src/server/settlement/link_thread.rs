@@ -1,6 +1,6 @@
 //! The thread that runs the links to the other gateways and to the inlets on the bulk socket.
 
-use super::worker::InputQueue;
+use super::input_queue::InputQueue;
 use mio::{Events, Poll, Token, Waker};
 use nexbridge_node::{RuntimeHandle, UdpPort, read_clock};
 use nexbridge_protocol::MAX_DATAGRAM_LENGTH;

@@ -3,7 +3,9 @@
 
 mod archiver;
 mod checksum;
+mod corruption;
 mod disk;
+mod input_queue;
 mod link_thread;
 pub(super) mod routes;
 

@@ -1,7 +1,7 @@
 //! The HTTP handlers for prices, headers and receipts.
 
 use super::disk::DiskStore;
-use crate::server::routes::{SharedState, read_body};
+use crate::server::handler::{SharedState, read_body};
 use crate::server::state::GatewayState;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};

@@ -4,7 +4,7 @@
 //! row says so, whatever SQLite's pages have lost. The chain starts at the empty key, which always exists.
 
 use super::checksum::{build_corruption_error, compute_checksum};
-use super::disk::convert_error;
+use super::corruption::convert_error;
 use rusqlite::Connection;
 use std::io;
 

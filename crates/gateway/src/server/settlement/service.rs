@@ -2,9 +2,10 @@
 //! handle for the HTTP handlers.
 
 use super::disk::DiskStore;
+use super::input_queue::{Input, InputQueue, Shared};
 use super::link_thread::{LinkHandle, LinkInput, LinkThread, create_link_channel};
 use super::status::describe_status;
-use super::worker::{Input, InputQueue, Shared, Worker};
+use super::worker::Worker;
 use nexbridge_api::settlement::SettlementStatus;
 use nexbridge_api::{Refusal, RefusalCode};
 use nexbridge_fleet::update::ManifestStore;

@@ -8,12 +8,8 @@ mod receipts;
 mod reports;
 mod restoration;
 
-pub(crate) use exclusions::is_genuine_exclusion_replica;
-pub(super) use exclusions::{
-    ExcludedSites, ExclusionList, ExclusionReplica, Exclusions, verify_exclusion_replica,
-};
-
 use super::command::{Command, Item};
+use super::exclusion_list::Exclusions;
 use super::store::{Database, DecisionId, Disk, ReceiptRow, Store};
 use super::tables::{
     Cursor, EXCLUSIONS, FIRST_NEW_INTERVAL, HEADERS, PERIODS, PRICE_REPLICA_SEQUENCE, PROGRESS,

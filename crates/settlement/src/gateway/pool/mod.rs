@@ -12,8 +12,8 @@ pub use freshness::MAX_READ_INDEX_AGE;
 
 use super::attendance::Attendance;
 use super::book::{Book, predict_period_sum};
+use super::bundler::Submission;
 use super::certificates::{BatchCache, Certifier, Unsigned};
-use super::claim::Submission;
 use super::delivery::Delivery;
 use super::entry_sites::EntrySites;
 use super::inbox::{Inbox, VERIFICATION_BATCH_LENGTH, verify_receipts};

@@ -2,9 +2,9 @@
 
 use super::Pool;
 use crate::gateway::attendance::AttendanceReport;
-use crate::gateway::book::ExclusionReplica;
 use crate::gateway::certificates::Certifier;
 use crate::gateway::command::Item;
+use crate::gateway::exclusion_list::ExclusionReplica;
 use crate::gateway::links::PeerMessage;
 use crate::gateway::receipt_replicas::is_replica_needed;
 use crate::gateway::requests::{restore_exclusion_list, restore_receipt};

@@ -1,6 +1,6 @@
 //! What the state keeps of one site's receipts. Its size does not depend on their number.
 
-use super::bundle::BundledBody;
+use crate::gateway::bundle::BundledBody;
 use crate::{Acknowledgement, Interval, Period, Sequence};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;

@@ -1,15 +1,16 @@
 //! Moves the decided receipts from the state to a segment, and writes the rest of the state to a file. Once both are
 //! durable, they replace the log's commands and their bundles.
 
-use super::bundle::compute_short_hash;
 use super::chain::{BodyLocation, ReceiptRow};
 use super::disk::{Disk, Presence};
-use super::file::{FileKind, FileName, FileWriter};
+use super::file::FileWriter;
+use super::file_name::{FileKind, FileName};
 use super::segment::{
     Finding, IndexEntry, Segment, append_record_header, compute_index_length, search_entries,
 };
 use super::state::State;
 use super::{Database, Unavailable};
+use crate::gateway::bundle::compute_short_hash;
 use crate::gateway::command::build_corruption_error;
 use crate::{Period, Sequence, decode, encode};
 use nexbridge_log::{Position, Snapshot};

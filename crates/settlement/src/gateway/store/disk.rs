@@ -1,7 +1,7 @@
 //! What a pool needs from its disk.
 
-use super::bundle::BundleId;
-use super::file::FileName;
+use super::file_name::FileName;
+use crate::gateway::bundle::BundleId;
 use nexbridge_log::{Snapshot, Storage};
 use std::io;
 use std::ops::Range;

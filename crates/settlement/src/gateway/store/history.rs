@@ -1,11 +1,11 @@
 //! Finds a decided receipt in the state, in a pending checkpoint or in the segments.
 
-use super::bundle::compute_short_hash;
 use super::chain::{BodyLocation, DecisionCounts, ReceiptRow};
 use super::checkpoint::PendingCheckpoint;
 use super::disk::Disk;
 use super::segment::Finding;
 use super::{Database, Unavailable};
+use crate::gateway::bundle::compute_short_hash;
 use crate::gateway::command::build_corruption_error;
 use crate::{Receipt, Sequence, decode};
 use nexbridge_types::{NodeId, Signed};

@@ -1,9 +1,9 @@
 //! Notes the bundles and files that are damaged or missing, for the pool to fetch from another gateway.
 
 use super::Database;
-use super::bundle::BundleId;
 use super::disk::{Disk, Presence};
-use super::file::FileName;
+use super::file_name::FileName;
+use crate::gateway::bundle::BundleId;
 use crate::gateway::command::Command;
 use std::collections::BTreeSet;
 use std::io;

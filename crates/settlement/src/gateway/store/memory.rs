@@ -1,8 +1,8 @@
 //! The disk of simulations and tests.
 
-use super::bundle::BundleId;
 use super::disk::{Disk, Presence};
-use super::file::{FileKind, FileName};
+use super::file_name::{FileKind, FileName};
+use crate::gateway::bundle::BundleId;
 use nexbridge_log::{DurableState, MemoryStorage, Snapshot, Storage};
 use std::collections::BTreeMap;
 use std::io;

@@ -10,27 +10,26 @@
 //! | `integrity` | What is damaged or missing, and its replacement |
 //! | `disk`, `memory` | The interface to the disk, and its simulation |
 
-mod bundle;
 mod chain;
 mod checkpoint;
 mod disk;
 mod file;
+mod file_name;
 mod history;
 mod integrity;
 mod memory;
 mod segment;
 mod state;
 
-pub use bundle::BundleId;
-pub(super) use bundle::{BundledBody, compute_short_hash};
 pub(super) use chain::{BodyLocation, Chain, DecisionId, PeriodReceipt, ReceiptRow};
 pub(super) use checkpoint::SnapshotFiles;
 pub use disk::{Disk, Presence};
-pub use file::{FileKind, FileName};
+pub use file_name::{FileKind, FileName};
 pub(super) use integrity::Unavailable;
 pub use memory::MemoryStore;
 pub(super) use state::State;
 
+use super::bundle::BundleId;
 use super::command::Command;
 use crate::{Receipt, Sequence};
 use checkpoint::PendingCheckpoint;

@@ -6,7 +6,7 @@
 
 use super::chain::{BodyLocation, DecisionCounts, DecisionId, ReceiptRow};
 use super::disk::Disk;
-use super::file::{FileKind, FileName};
+use super::file_name::{FileKind, FileName};
 use crate::{Acknowledgement, Sequence};
 use nexbridge_types::NodeId;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,5 @@
 use super::*;
+use crate::gateway::bundle::{BundledBody, compute_short_hash};
 use crate::{Acknowledgement, Commitment, encode};
 use nexbridge_log::Position;
 use rand::{Rng, SeedableRng};

@@ -1,6 +1,6 @@
 //! The segments of the ended periods. The directory may be a link to a slower disk, so a thread of its own fills it.
 
-use super::files::SEGMENT_DIRECTORY;
+use super::directory::SEGMENT_DIRECTORY;
 use nexbridge_settlement::Period;
 use nexbridge_settlement::gateway::FileName;
 use std::collections::HashSet;
@@ -81,14 +81,14 @@ impl Archive {
             File::open(&self.store_directory)?.sync_all()?;
             let (source_path, path) = (source_directory.join(&name), self.directory.join(&name));
             let unfinished_path = path.with_extension("part");
-            super::files::remove_file_if_present(&unfinished_path)?;
+            super::directory::remove_file_if_present(&unfinished_path)?;
             if fs::hard_link(&source_path, &unfinished_path).is_err() {
                 fs::copy(&source_path, &unfinished_path)?;
                 File::open(&unfinished_path)?.sync_all()?;
             }
             fs::rename(&unfinished_path, path)?;
             // After a crash here, both names are links to one file, and the rename leaves both.
-            super::files::remove_file_if_present(&unfinished_path)?;
+            super::directory::remove_file_if_present(&unfinished_path)?;
             File::open(&self.directory)?.sync_all()?;
             File::create(self.store_directory.join(USE_MARKER_NAME))?;
             fs::remove_file(source_path)?;

@@ -155,7 +155,7 @@ impl Bundles {
             self.files
                 .extract_if(.., |index, _| !indexes.contains(index)),
         ) {
-            super::files::remove_file_if_present(&self.get_path(index))?;
+            super::directory::remove_file_if_present(&self.get_path(index))?;
         }
         Ok(())
     }

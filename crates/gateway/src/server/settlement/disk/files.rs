@@ -1,6 +1,7 @@
 //! The immutable files: in `segments/` at first, and those of ended periods in the archive.
 
 use super::archive::Archive;
+use super::directory::{SEGMENT_DIRECTORY, remove_files};
 use nexbridge_settlement::gateway::{FileKind, FileName, Presence};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -9,35 +10,11 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-pub(super) const SEGMENT_DIRECTORY: &str = "segments";
-
 pub(super) struct Files {
     directory: PathBuf,
     pub archive: Archive,
     /// The unfinished files with writes since the last sync.
     unsynced_names: BTreeSet<FileName>,
-}
-
-pub(super) fn remove_file_if_present(path: &Path) -> io::Result<()> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => Ok(()),
-    }
-}
-
-/// Removes the files in `directory` that have `extension`, except `kept_paths`.
-pub(super) fn remove_files(
-    directory: &Path,
-    extension: &str,
-    kept_paths: &[PathBuf],
-) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.extension().is_some_and(|other| other == extension) && !kept_paths.contains(&path) {
-            remove_file_if_present(&path)?;
-        }
-    }
-    Ok(())
 }
 
 impl Files {

@@ -34,7 +34,7 @@ pub(super) fn migrate_store(directory: &Path) -> io::Result<()> {
         "converting {}; the old file remains as {OLD_DATABASE_NAME}",
         directory.join(DATABASE_NAME).display()
     );
-    super::files::remove_file_if_present(&directory.join(OLD_DATABASE_NAME))?;
+    super::directory::remove_file_if_present(&directory.join(OLD_DATABASE_NAME))?;
     replace_database(directory, OLD_DATABASE_NAME, |source, store| {
         // A gateway that has never run has no state.
         let state = match read_pairs(source, STATE_KEY, &[0], 1) {

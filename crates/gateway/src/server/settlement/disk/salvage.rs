@@ -4,7 +4,7 @@
 use super::super::checksum::verify_command;
 use super::super::rows::read_value;
 use super::archive::{ARCHIVE_DIRECTORY, USE_MARKER_NAME};
-use super::files::{SEGMENT_DIRECTORY, remove_file_if_present, remove_files};
+use super::directory::{SEGMENT_DIRECTORY, remove_file_if_present, remove_files};
 use super::{
     DATABASE_NAME, DiskStore, ENTRY_TABLES, SNAPSHOT_COPY_ID, SNAPSHOT_KEY, STATE_COPY_ID,
     STATE_KEY, convert_error,

@@ -471,7 +471,8 @@ fn rebuilt_log_of_release_0_3_0_gives_the_same_receipts_after_its_migration() {
                 "period {period}"
             );
         }
-        files::remove_files(&directory.path().join("settlement/archive"), "sqlite", &[]).unwrap();
+        directory::remove_files(&directory.path().join("settlement/archive"), "sqlite", &[])
+            .unwrap();
     }
 }
 

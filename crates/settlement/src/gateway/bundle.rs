@@ -15,13 +15,13 @@ impl BundleId {
     }
 }
 
-pub(in crate::gateway) fn compute_short_hash<const LENGTH: usize>(content: &[u8]) -> [u8; LENGTH] {
+pub(super) fn compute_short_hash<const LENGTH: usize>(content: &[u8]) -> [u8; LENGTH] {
     *(blake3::hash(content).as_bytes().first_chunk()).expect("a hash has 32 bytes")
 }
 
 /// Where an encoded `Signed<Receipt>` is in a bundle.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::gateway) struct BundledBody {
+pub(super) struct BundledBody {
     pub bundle: BundleId,
     pub offset: u32,
     pub length: u32,
