@@ -1,7 +1,7 @@
 //! A smooth charge estimate from quantized, glitching readings and the energy meter.
 
-use crate::device::MAX_STANDBY_SHARE;
 use crate::limits::{OwnerLimits, get_rating};
+use crate::tolerance::MAX_STANDBY_SHARE;
 use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate};
 use std::time::Duration;

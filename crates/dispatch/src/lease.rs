@@ -2,38 +2,8 @@
 
 use crate::hold::{HOLD_COUNT, Hold, OwnHold};
 use crate::offer::{FleetTotals, Offer};
-use crate::timing::LeaseTiming;
+use crate::timing::{LeaseTimes, LeaseTiming};
 use nexbridge_types::{GatewaySet, Instant, Power};
-use std::time::Duration;
-
-/// What an announcement states about the times of its lease, on the clock of the node that holds it.
-#[derive(Clone, Copy, Debug)]
-pub struct LeaseTimes {
-    pub start: Instant,
-    /// Of the change from whatever the site delivers at `start`.
-    pub ramp_duration: Duration,
-    /// When the ramp to 0 W starts, unless a later lease has started.
-    pub end: Instant,
-    pub final_ramp_duration: Duration,
-    /// All sites restart their revert timers at every multiple of the period from this instant. The announcement
-    /// confirms the renewal that is one period earlier.
-    pub renewal_at: Instant,
-    /// The spacing of the instants at which a ramp changes the power. It divides the period.
-    pub step_interval: Duration,
-}
-
-impl LeaseTimes {
-    /// Returns the last step up to `time`.
-    pub fn find_last_step(&self, time: Instant) -> Instant {
-        find_grid_instant(self.renewal_at, self.step_interval, time)
-    }
-}
-
-/// Returns the last instant up to `time` that is a multiple of `interval` from `origin`.
-pub(crate) fn find_grid_instant(origin: Instant, interval: Duration, time: Instant) -> Instant {
-    let phase_us = (time.0 as i64 - origin.0 as i64).rem_euclid(interval.as_micros() as i64);
-    time - Duration::from_micros(phase_us as u64)
-}
 
 #[derive(Clone, Copy)]
 pub struct Lease {

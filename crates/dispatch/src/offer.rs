@@ -1,7 +1,7 @@
 //! The lanes of a dispatch epoch, and the clearing of a setpoint against their sums.
 
 use crate::Topic;
-use crate::circulation::{Envelope, FlowScale};
+use crate::flows::{Envelope, Flows};
 use nexbridge_types::{Energy, FleetParameters, Power, RoundReport};
 use std::cmp::Ordering;
 
@@ -180,6 +180,11 @@ pub struct LaneUnit {
 }
 
 impl LaneUnit {
+    pub(crate) fn decode_flows(self, lanes: &[i32; LANE_COUNT], indexes: [usize; 2]) -> Flows {
+        let [discharge, charge] = indexes.map(|index| self.decode(lanes[index].max(0)) as f64);
+        Flows { discharge, charge }
+    }
+
     pub const MAX_EXPONENT: u8 = 24;
 
     pub fn from_parameters(parameters: &FleetParameters) -> Self {
@@ -406,5 +411,32 @@ impl FleetTotals {
         let capacity = self.lanes[IN_SERVICE_CAPACITY_LANE];
         (capacity > 0)
             .then(|| 100.0 * f64::from(self.lanes[STORED_ENERGY_LANE]) / f64::from(capacity))
+    }
+}
+
+/// The shares of the offered flows that a result keeps, so that both directions have the same total. It is linear, so
+/// the scaled offers still sum to the scaled totals.
+#[derive(Clone, Copy)]
+pub(crate) struct FlowScale(Flows);
+
+impl FlowScale {
+    pub(crate) fn from_totals(totals: &FleetTotals) -> Self {
+        let offered = totals.unit.decode_flows(&totals.lanes, FLOW_LANES);
+        let kept = offered.discharge.min(offered.charge);
+        Self(offered.map(|total| if total > 0.0 { kept / total } else { 1.0 }))
+    }
+
+    /// Returns the curve of the `lanes` of an offer or of the totals.
+    pub(crate) fn decode_curve(self, lanes: &[i32; LANE_COUNT], unit: LaneUnit) -> Curve {
+        let (mut curve, flows) = (
+            unit.decode_curve(lanes),
+            unit.decode_flows(lanes, FLOW_LANES),
+        );
+        let discharge = (1.0 - self.0.discharge) * flows.discharge;
+        let charge = (1.0 - self.0.charge) * flows.charge;
+        curve[CENTER_KNOT - 1] -= discharge;
+        curve[CENTER_KNOT] += charge - discharge;
+        curve[CENTER_KNOT + 1] += charge;
+        curve
     }
 }

@@ -4,8 +4,9 @@
 //! only on the time and on what the announcements state, so the sum over all sites is the same mean of
 //! the targets and of zero. A site that hears nothing more still changes its power with all others.
 
-use crate::lease::{Lease, LeaseTimes, find_grid_instant};
+use crate::lease::Lease;
 use crate::timing::INSTANT_MARGIN;
+use crate::timing::{LeaseTimes, find_grid_instant};
 use nexbridge_types::{GatewaySet, Instant, Power};
 use std::collections::VecDeque;
 use std::time::Duration;

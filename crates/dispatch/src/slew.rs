@@ -9,12 +9,10 @@ use crate::offer::{
     remove_counterflow,
 };
 use crate::timing::LeaseTiming;
+use crate::tolerance::{POWER_TOLERANCE, RATING_TOLERANCE};
 use nexbridge_types::Power;
 use std::time::Duration;
 
-/// The tolerance of the fleet's power, as a share of that power and of the fleet's rating.
-const POWER_TOLERANCE: f64 = 0.01;
-pub(crate) const RATING_TOLERANCE: f64 = 1e-4;
 /// Budgets for the root of the summed squared changes per epoch, in tolerances. The fixed one is split
 /// among all sites, and the shared one among the sites that have announced a demand.
 const FIXED_BUDGET: f64 = 0.3;

@@ -1,6 +1,5 @@
 //! The times from which an initiator builds its leases, derived from the measured latency of the mesh.
 
-use crate::lease::LeaseTimes;
 use crate::offer::FleetTotals;
 use nexbridge_types::Instant;
 use nexbridge_types::battery::{MAX_RENEWAL_INTERVAL, REVERT_TIMEOUT};
@@ -128,6 +127,35 @@ impl LeaseTiming {
             step_interval: self.get_step_interval(totals),
         }
     }
+}
+
+/// What an announcement states about the times of its lease, on the clock of the node that holds it.
+#[derive(Clone, Copy, Debug)]
+pub struct LeaseTimes {
+    pub start: Instant,
+    /// Of the change from whatever the site delivers at `start`.
+    pub ramp_duration: Duration,
+    /// When the ramp to 0 W starts, unless a later lease has started.
+    pub end: Instant,
+    pub final_ramp_duration: Duration,
+    /// All sites restart their revert timers at every multiple of the period from this instant. The announcement
+    /// confirms the renewal that is one period earlier.
+    pub renewal_at: Instant,
+    /// The spacing of the instants at which a ramp changes the power. It divides the period.
+    pub step_interval: Duration,
+}
+
+impl LeaseTimes {
+    /// Returns the last step up to `time`.
+    pub fn find_last_step(&self, time: Instant) -> Instant {
+        find_grid_instant(self.renewal_at, self.step_interval, time)
+    }
+}
+
+/// Returns the last instant up to `time` that is a multiple of `interval` from `origin`.
+pub(crate) fn find_grid_instant(origin: Instant, interval: Duration, time: Instant) -> Instant {
+    let phase_us = (time.0 as i64 - origin.0 as i64).rem_euclid(interval.as_micros() as i64);
+    time - Duration::from_micros(phase_us as u64)
 }
 
 #[cfg(test)]

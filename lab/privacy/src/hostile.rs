@@ -8,13 +8,12 @@ use crate::observer::{CAPACITY_LANE, LaneDecoder, STORED_ENERGY_LANE};
 use crate::testbed::{Adversary, NAMEPLATE, SITE_COUNT, Testbed};
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, SITE_COUNT_LANE, Topic};
 use nexbridge_protocol::lanes::Layout;
-use nexbridge_protocol::wire::announcement::{
-    Announcement, Basis, EpochId, EpochResult, Rank, Statement,
-};
+use nexbridge_protocol::wire::announcement::{Announcement, Basis, EpochId, Rank, Statement};
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
 use nexbridge_protocol::wire::lease::{AnnouncedLease, AnnouncedTimes};
 use nexbridge_protocol::wire::mix::MixFrame;
+use nexbridge_protocol::wire::result::EpochResult;
 use nexbridge_push_sum::gather::{GatherMessage, LinkState, Reset, Role, Sum};
 use nexbridge_push_sum::mixing::MixMessage;
 use nexbridge_types::manifest::Finish;

@@ -1,7 +1,7 @@
 //! One order with the gateways' countersignatures.
 
+use super::dated_claim::DatedClaim;
 use super::keyring::{Keyring, Voters, VotersId};
-use super::migration::DatedClaim;
 use super::order::{MAX_STOP_COUNT, Order, OrderId};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::{Signable, Signature, is_valid_signature, sign_bytes};

@@ -1,64 +1,15 @@
 //! The orders that limit power. The register treats a limit like a stop, so no clock orders them: each holds until a
 //! release names it, and the lowest binds. See `journal/circulation-cap.md`.
 
-use super::order::{Order, OrderId};
+use super::order::{LimitOrder, LimitRelease, Order, OrderId};
 use super::register::{Changes, Register};
 use super::{Entry, StopService, UnconfirmedOrder};
-use crate::{Refusal, RefusalCode};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::limit::{Limit, LimitSet};
-use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
-use nexbridge_types::signed::Signable;
 use nexbridge_types::{Encoded, FleetTime, Instant, ServiceOutput, Signed};
-use serde::{Deserialize, Serialize};
 
 /// A gateway that holds so many limits refuses further ones. One release can name them all.
 pub const MAX_LIMIT_COUNT: usize = super::MAX_STOP_COUNT;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LimitOrder {
-    pub fleet_id: [u8; 16],
-    /// Gives the order an id of its own.
-    pub nonce: u64,
-    pub limit: Limit,
-    pub operator_key: SignerKey,
-}
-
-impl LimitOrder {
-    pub fn check_ranges(&self) -> Result<(), Refusal> {
-        let (limit, max_w) = (self.limit, MAX_SETPOINT_POWER.0);
-        let message = if !(0..=max_w).contains(&limit.power.0) {
-            format!("power_w is {}, expected 0 to {max_w}", limit.power.0)
-        } else if i64::try_from(self.nonce).is_err() {
-            format!("nonce is {}, expected less than 2^63", self.nonce)
-        } else if let Some((start, end)) = limit.starts_at.zip(limit.ends_at)
-            && end <= start
-        {
-            format!(
-                "ends_at_ms is {}, expected more than starts_at_ms ({})",
-                end.0, start.0
-            )
-        } else {
-            return Ok(());
-        };
-        Err(Refusal::new(RefusalCode::InvalidRequest, message))
-    }
-}
-
-impl Signable for LimitOrder {
-    const DOMAIN: &'static str = "nexbridge limit v1\0";
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LimitRelease {
-    pub fleet_id: [u8; 16],
-    pub limit_ids: Vec<OrderId>,
-    pub operator_key: SignerKey,
-}
-
-impl Signable for LimitRelease {
-    const DOMAIN: &'static str = "nexbridge limit release v1\0";
-}
 
 /// A limit that no certified release has ended.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -3,39 +3,16 @@
 //! A node can return with such a stop at any time after the upgrade, so the newest of those orders stay in the register,
 //! even a stop that has been released since. They end no stop that a gateway has accepted after the upgrade.
 
+use super::dated_claim::DatedClaim;
 use super::entry::{Claim, Countersignature, Entry};
 use super::order::{Order, StopOrder};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signature;
 use nexbridge_types::{Encoded, FleetTime, Signed};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 /// A file without it is one signed order, as the versions up to 0.2.0 stored it.
 const PREFIX: &[u8] = b"nexbridge stop orders v2\n";
-const STATEMENT_DOMAIN: &[u8] = b"nexbridge stop statement v1\0";
-
-/// What a gateway of version 0.3.0 has stated. Only `Countersigned` and `AcceptedAt` still have an effect.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum DatedClaim {
-    Countersigned,
-    Attested,
-    Witnessed,
-    /// Corrects the date of a stop.
-    AcceptedAt(FleetTime),
-    ReleasedAt(FleetTime),
-    AcceptedUnder(u64),
-}
-
-impl DatedClaim {
-    pub fn to_signed_bytes(self, order: &Order) -> Vec<u8> {
-        let order_bytes = match order {
-            Order::Stop(order) => order.get_bytes(),
-            _ => &[],
-        };
-        postcard::to_extend(&self, [STATEMENT_DOMAIN, order_bytes].concat())
-            .expect("encoding into a Vec is infallible")
-    }
-}
 
 #[derive(Deserialize)]
 struct DatedEntry {

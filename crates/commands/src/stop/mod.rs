@@ -3,6 +3,7 @@
 //! A release names the stops that it ends, and the fleet is stopped while a stop is named by no valid release.
 //! Neighbors merge their orders by union, and no clock is read. See `journal/causal-stops.md`.
 
+mod dated_claim;
 mod entry;
 mod exchange;
 mod file;
@@ -20,7 +21,8 @@ mod summary;
 mod tests;
 
 pub use file::StoredOrders;
-pub use limit::{HeldLimit, LimitOrder, LimitRelease, MAX_LIMIT_COUNT};
+pub use limit::{HeldLimit, MAX_LIMIT_COUNT};
+pub use order::{LimitOrder, LimitRelease};
 pub use order::{MAX_STOP_COUNT, OrderId, Release, StopOrder};
 pub use summary::{HeldStop, StopSummary};
 
@@ -114,7 +116,7 @@ impl StopService {
         service.register.keyring.apply_parameters(parameters);
         let mut changes = Changes::default();
         if let Some(signer) = &service.signer {
-            let claim = Claim::Dated(migration::DatedClaim::Countersigned);
+            let claim = Claim::Dated(dated_claim::DatedClaim::Countersigned);
             for id in stored.trusted_ids {
                 (service.register).countersign_order(id, claim, signer, &mut changes);
             }

@@ -1,7 +1,9 @@
 //! What an operator signs in order to stop the fleet, and to release it.
 
-use super::limit::{LimitOrder, LimitRelease};
+use crate::{Refusal, RefusalCode};
 use nexbridge_types::keys::SignerKey;
+use nexbridge_types::limit::Limit;
+use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{Encoded, FleetTime, MeshTime};
 use serde::{Deserialize, Serialize};
@@ -158,4 +160,49 @@ impl Order {
             Self::Release(release) => &release.stop_ids,
         }
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LimitOrder {
+    pub fleet_id: [u8; 16],
+    /// Gives the order an id of its own.
+    pub nonce: u64,
+    pub limit: Limit,
+    pub operator_key: SignerKey,
+}
+
+impl LimitOrder {
+    pub fn check_ranges(&self) -> Result<(), Refusal> {
+        let (limit, max_w) = (self.limit, MAX_SETPOINT_POWER.0);
+        let message = if !(0..=max_w).contains(&limit.power.0) {
+            format!("power_w is {}, expected 0 to {max_w}", limit.power.0)
+        } else if i64::try_from(self.nonce).is_err() {
+            format!("nonce is {}, expected less than 2^63", self.nonce)
+        } else if let Some((start, end)) = limit.starts_at.zip(limit.ends_at)
+            && end <= start
+        {
+            format!(
+                "ends_at_ms is {}, expected more than starts_at_ms ({})",
+                end.0, start.0
+            )
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::new(RefusalCode::InvalidRequest, message))
+    }
+}
+
+impl Signable for LimitOrder {
+    const DOMAIN: &'static str = "nexbridge limit v1\0";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LimitRelease {
+    pub fleet_id: [u8; 16],
+    pub limit_ids: Vec<OrderId>,
+    pub operator_key: SignerKey,
+}
+
+impl Signable for LimitRelease {
+    const DOMAIN: &'static str = "nexbridge limit release v1\0";
 }

@@ -1,6 +1,6 @@
 //! The form of a capped curve, and what a lease makes of it.
 
-use super::Flows;
+use crate::flows::Flows;
 use crate::lease::Lease;
 use crate::limits::PowerRange;
 use crate::offer::*;
@@ -16,33 +16,6 @@ pub(super) fn set_flow(curve: &mut Curve, flow: f64) {
     *below = below.max(*low + discharge).min(flow);
     *above = above.min(*high - charge).max(flow);
     *center = flow;
-}
-
-/// The shares of the offered flows that a result keeps, so that both directions have the same total. It is linear, so
-/// the scaled offers still sum to the scaled totals.
-#[derive(Clone, Copy)]
-pub(crate) struct FlowScale(Flows);
-
-impl FlowScale {
-    pub(crate) fn from_totals(totals: &FleetTotals) -> Self {
-        let offered = Flows::decode(&totals.lanes, FLOW_LANES, totals.unit);
-        let kept = offered.discharge.min(offered.charge);
-        Self(offered.map(|total| if total > 0.0 { kept / total } else { 1.0 }))
-    }
-
-    /// Returns the curve of the `lanes` of an offer or of the totals.
-    pub(crate) fn decode_curve(self, lanes: &[i32; LANE_COUNT], unit: LaneUnit) -> Curve {
-        let (mut curve, flows) = (
-            unit.decode_curve(lanes),
-            Flows::decode(lanes, FLOW_LANES, unit),
-        );
-        let discharge = (1.0 - self.0.discharge) * flows.discharge;
-        let charge = (1.0 - self.0.charge) * flows.charge;
-        curve[CENTER_KNOT - 1] -= discharge;
-        curve[CENTER_KNOT] += charge - discharge;
-        curve[CENTER_KNOT + 1] += charge;
-        curve
-    }
 }
 
 impl Lease {

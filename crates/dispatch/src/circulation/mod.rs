@@ -9,12 +9,12 @@ mod shares;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use curve::FlowScale;
-pub use shares::{CapShare, Envelope, Flows};
+pub use shares::CapShare;
 
 use crate::SECONDS_PER_POINT_AT_1C;
 use crate::balance::BalanceInput;
 use crate::device::Device;
+use crate::flows::{Envelope, Flows};
 use crate::limits::PowerRange;
 use crate::offer::*;
 use crate::schedule::Schedule;

@@ -1,65 +1,9 @@
 //! How one result splits a cap among the sites that it counts.
 
-use crate::limits::PowerRange;
+use crate::flows::Flows;
 use crate::offer::*;
 use nexbridge_types::Power;
 use nexbridge_types::limit::CirculationReport;
-
-/// A magnitude for each direction.
-#[derive(Clone, Copy, Default)]
-pub struct Flows {
-    pub discharge: f64,
-    pub charge: f64,
-}
-
-impl Flows {
-    pub(super) fn from_power(power: f64) -> Self {
-        Self {
-            discharge: power.max(0.0),
-            charge: (-power).max(0.0),
-        }
-    }
-
-    pub(super) fn decode(lanes: &[i32; LANE_COUNT], indexes: [usize; 2], unit: LaneUnit) -> Self {
-        let [discharge, charge] = indexes.map(|index| unit.decode(lanes[index].max(0)) as f64);
-        Self { discharge, charge }
-    }
-
-    pub(super) fn map(self, convert: impl Fn(f64) -> f64) -> Self {
-        self.combine(self, |value, _| convert(value))
-    }
-
-    fn combine(self, other: Self, combine: impl Fn(f64, f64) -> f64) -> Self {
-        Self {
-            discharge: combine(self.discharge, other.discharge),
-            charge: combine(self.charge, other.charge),
-        }
-    }
-
-    pub fn min(self, other: Self) -> Self {
-        self.combine(other, f64::min)
-    }
-
-    pub(super) fn max(self, other: Self) -> Self {
-        self.combine(other, f64::max)
-    }
-
-    pub(super) fn get_larger(self) -> f64 {
-        self.discharge.max(self.charge)
-    }
-
-    /// Returns the powers that oppose `command` by at most these flows. A command of zero bounds both directions.
-    pub(super) fn compute_permitted_range(self, command: Power) -> PowerRange {
-        let mut range = PowerRange::UNBOUNDED;
-        if command >= Power::ZERO {
-            range.lowest = -self.charge;
-        }
-        if command <= Power::ZERO {
-            range.highest = self.discharge;
-        }
-        range
-    }
-}
 
 #[derive(Clone, Copy)]
 pub struct CapShare {
@@ -68,19 +12,6 @@ pub struct CapShare {
     pub fractions: Flows,
     /// Whether the site would know of this cap after a restart.
     pub is_stored: bool,
-}
-
-/// The power in W with which a site may oppose the command under `cap`.
-#[derive(Clone, Copy)]
-pub struct Envelope {
-    pub(super) cap: Power,
-    pub(super) flows: Flows,
-}
-
-impl Envelope {
-    pub(super) fn clamp_flow(&self, flow: f64) -> f64 {
-        self.flows.compute_permitted_range(Power::ZERO).clamp(flow)
-    }
 }
 
 /// The lanes of [`crate::Topic::CIRCULATION`], of one site or of all.
@@ -97,8 +28,8 @@ pub(super) struct Demand {
 impl Demand {
     pub fn decode(lanes: &[i32; LANE_COUNT], unit: LaneUnit) -> Self {
         Self {
-            flows: Flows::decode(lanes, DEMAND_LANES, unit),
-            rooms_wh: Flows::decode(lanes, ROOM_LANES, unit),
+            flows: unit.decode_flows(lanes, DEMAND_LANES),
+            rooms_wh: unit.decode_flows(lanes, ROOM_LANES),
             energy_wh: unit.decode(lanes[EXCESS_ENERGY_LANE].max(0)) as f64,
         }
     }

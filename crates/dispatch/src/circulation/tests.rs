@@ -37,8 +37,9 @@ fn capped_offers_clear_to_every_command_and_none_opposes_it_by_more_than_its_flo
             let mut sum_w = 0;
             for offer in &offers {
                 let power_w = totals.compute_site_power(offer, command).0;
-                let range =
-                    Flows::decode(&offer.lanes, FLOW_LANES, UNIT).compute_permitted_range(command);
+                let range = UNIT
+                    .decode_flows(&offer.lanes, FLOW_LANES)
+                    .compute_permitted_range(command);
                 assert_eq!(
                     range.clamp(power_w as f64),
                     power_w as f64,

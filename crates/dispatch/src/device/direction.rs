@@ -4,12 +4,13 @@
 //! the battery runs against the command. Charging that bypasses the meter, such as DC-coupled solar power, gives the
 //! same readings during a discharge, but also raises the level at 0 W. A device or its owner can declare it.
 
+use crate::tolerance::MAX_STANDBY_SHARE;
 use nexbridge_types::battery::Wiring;
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate};
 use std::ops::RangeInclusive;
 
-use super::{MAX_STANDBY_SHARE, compute_reading_timeout};
+use super::compute_reading_timeout;
 use crate::charge_filter::{MAX_LEVEL_DELAY, MAX_STEP_PERCENT};
 
 /// Losses cannot reverse a power above this share of the rating.

@@ -13,8 +13,6 @@ mod shaper;
 mod tests;
 mod uncontrolled;
 
-pub(crate) use uncontrolled::MAX_STANDBY_SHARE;
-
 use crate::charge_filter::ChargeFilter;
 use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange, get_rating};
 use crate::meter::MeterAligner;

@@ -3,11 +3,10 @@
 
 use super::Device;
 use crate::limits::get_rating;
+use crate::tolerance::MAX_STANDBY_SHARE;
 use nexbridge_types::{BatteryReading, Instant};
 use std::time::Duration;
 
-/// A reading within this share of the rating is standby consumption or an error of the meter.
-pub(crate) const MAX_STANDBY_SHARE: f64 = 0.01;
 /// The weight of a reading that is within the noise of the previous ones.
 const READING_WEIGHT: f64 = 0.125;
 /// It spans several polls, and the longest refresh period that commissioning accepts.

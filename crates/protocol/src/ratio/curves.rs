@@ -2,7 +2,7 @@
 //!
 //! Every site then uses the same numbers, under the same leases and takeovers as with `gather`.
 
-use crate::wire::announcement::EpochResult;
+use crate::wire::result::EpochResult;
 use nexbridge_dispatch::plan::BlockPosition;
 use nexbridge_dispatch::ratio_lanes::{CurveRatios, InnerKnots};
 use nexbridge_types::Energy;

@@ -2,7 +2,8 @@
 
 use super::latency::MAX_AGE_FACTOR;
 use crate::command::HeldLease;
-use crate::wire::lanes::{Gathered, MissingPower};
+use crate::wire::gathered::Gathered;
+use crate::wire::lanes::MissingPower;
 use nexbridge_dispatch::FleetTotals;
 use nexbridge_types::{Energy, Instant, Power};
 use std::time::Duration;

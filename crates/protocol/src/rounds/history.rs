@@ -1,13 +1,11 @@
 //! What an initiator has announced and commanded, from which it infers when lost sites stop.
 
+use super::bounded_queue::push_bounded;
 use super::silences::Silence;
 use crate::command::HeldLease;
 use nexbridge_types::{Instant, Power};
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-
-/// Bounds the queues. It covers the longest epoch that can finish.
-const MAX_LENGTH: usize = 48;
 
 /// The bounds of the instant at which lost sites died or were cut off.
 #[derive(Clone, Copy, Debug)]
@@ -138,11 +136,4 @@ impl History {
 
 pub fn widen_range([lowest, highest]: [Power; 2], power: Power) -> [Power; 2] {
     [lowest.min(power), highest.max(power)]
-}
-
-pub fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {
-    if queue.len() == MAX_LENGTH {
-        queue.pop_front();
-    }
-    queue.push_back(item);
 }

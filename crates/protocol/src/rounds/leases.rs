@@ -2,7 +2,8 @@
 
 use super::{Context, EpochTapEvent, Rounds, holds_lease_of_term};
 use crate::command::LeaseOrigin;
-use crate::wire::announcement::{Announcement, Basis, EpochId, EpochResult, Rank};
+use crate::wire::announcement::{Announcement, Basis, EpochId, Rank};
+use crate::wire::result::EpochResult;
 use nexbridge_dispatch::{Lease, Offer};
 use nexbridge_types::{GatewaySet, Instant, RoundReport};
 

@@ -1,7 +1,7 @@
 //! The losses of an initiator's term, whose totals overlap: one may measure a loss again, or count its sites again.
 
+use super::bounded_queue::push_bounded;
 use super::finished_epoch::FinishedEpoch;
-use super::history::push_bounded;
 use super::loss::{Evidence, Loss};
 use crate::command::HeldLease;
 use nexbridge_dispatch::{HOLD_COUNT, Hold};

@@ -3,6 +3,7 @@
 //! The initiator starts an epoch once per period, whether or not earlier ones have finished. Its
 //! announcement carries a lease of an earlier result, so results need no datagrams of their own.
 
+mod bounded_queue;
 mod early_offers;
 mod election;
 mod finished_epoch;
@@ -37,9 +38,10 @@ pub use sum_history::{EpochSums, SumHistory, SumRecord};
 use crate::context::Context;
 use crate::fleet_clock::{ClockReading, FleetClock, Recency, SavedClock};
 use crate::ratio::RatioConsensus;
-use crate::wire::announcement::{Announcement, EpochId, EpochResult, Operation, Rank};
+use crate::wire::announcement::{Announcement, EpochId, Operation, Rank};
 use crate::wire::frame::EpochFrame;
 use crate::wire::lanes::{self, DispatchEpoch, Input};
+use crate::wire::result::EpochResult;
 use election::{Election, Priority};
 use issuer::Issuer;
 use lateness::{Arrival, LatenessDetector};

@@ -2,7 +2,7 @@
 //!
 //! One gateway's neighbors miss a loss of 3% of 4,000 sites in one case of four, and those of three in one of eighty.
 
-use super::history::push_bounded;
+use super::bounded_queue::push_bounded;
 use super::stalls::has_stalling_peer;
 use crate::context::LinkActivity;
 use crate::wire::silent_link::{MAX_SILENT_LINK_COUNT, SilenceReport, SilentLink};

@@ -8,6 +8,7 @@ use crate::wire::announcement::*;
 use crate::wire::frame::{EpochFrame, Frame};
 use crate::wire::lanes::{EPOCH_LANE_COUNT, EpochSum, Layout, MAX_LANE_COUNT};
 use crate::wire::lease::*;
+use crate::wire::result::EpochResult;
 use crate::{StatedTime, UtcOffset};
 use nexbridge_dispatch::{
     FleetTotals, KNOT_COUNT, LANE_COUNT, LaneUnit, Lease, LeaseTiming, Offer, SITE_COUNT_LANE,

@@ -7,12 +7,11 @@ use super::record::{decode_value, encode_value};
 use crate::StatedTime;
 use crate::baseline::AnnouncedBaseline;
 use bytes::BufMut;
-use nexbridge_dispatch::{FleetTotals, INSTANT_MARGIN, LANE_COUNT, LaneUnit, LeaseTiming, Topic};
-use nexbridge_types::service::TotalsSource;
+use nexbridge_dispatch::{INSTANT_MARGIN, LaneUnit, LeaseTiming, Topic};
 use nexbridge_types::setpoint::SetpointFlags;
 use nexbridge_types::signed::{Signature, is_valid_signature, sign_bytes};
 use nexbridge_types::zone::{ZoneEpoch, ZoneQuery};
-use nexbridge_types::{Encoded, FleetParameters, GatewaySet, Instant, NodeId, Power, SecretKey};
+use nexbridge_types::{Encoded, FleetParameters, Instant, NodeId, Power, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
@@ -55,24 +54,6 @@ impl fmt::Display for EpochId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{:08x}:{}", self.rank.0, self.sequence)
     }
-}
-
-/// The totals of a finished epoch of the same term as the announcement that carries them.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct EpochResult {
-    pub sequence: u32,
-    pub gateways: GatewaySet,
-    /// The sum of a random number per site, so two results with equal ones count the same sites.
-    #[serde(with = "postcard::fixint::le")]
-    pub membership_digest: i32,
-    /// Whether it counts every site of its epoch's basis.
-    pub keeps_basis: bool,
-    /// Whether it counts more sites than that basis.
-    pub has_gained_sites: bool,
-    /// That of the summed curve. All other totals are gathered.
-    pub source: TotalsSource,
-    #[serde(with = "fixed_length_totals")]
-    pub totals: FleetTotals,
 }
 
 /// The result whose sites an epoch counts separately, to tell whether any of them is missing.
@@ -343,29 +324,6 @@ fn build_signed_bytes(
         statement.get_bytes(),
     ]
     .concat()
-}
-
-/// The length of a variable-length integer would show a wiretap the magnitude of each total.
-mod fixed_length_totals {
-    use super::*;
-    use serde::de::Error;
-    use serde::{Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(totals: &FleetTotals, output: S) -> Result<S::Ok, S::Error> {
-        let words = totals.lanes.map(i32::to_le_bytes);
-        (totals.unit.exponent, totals.topic, words.as_flattened()).serialize(output)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<FleetTotals, D::Error> {
-        let (exponent, topic, bytes) = <(u8, Topic, &[u8])>::deserialize(input)?;
-        let words: &[[u8; 4]; LANE_COUNT] = (bytes.as_chunks().0.first_chunk())
-            .ok_or_else(|| D::Error::invalid_length(bytes.len(), &"LANE_COUNT lanes"))?;
-        Ok(FleetTotals {
-            lanes: words.map(i32::from_le_bytes),
-            unit: LaneUnit { exponent },
-            topic,
-        })
-    }
 }
 
 /// Rounds to the nearest value and saturates.

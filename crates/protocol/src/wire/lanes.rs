@@ -1,13 +1,9 @@
-//! The push-sum lanes of a dispatch epoch, and their conversion to fleet totals.
+//! The push-sum lanes of a dispatch epoch, and one node's input to them.
 
-use super::announcement::{EpochResult, Statement};
 use super::timer_classes::{MAX_REVERT_TIME, TIMER_CLASS_LANE_COUNT, TimerClasses};
-use nexbridge_dispatch::{
-    Controller, FleetTotals, HOLD_COUNT, LANE_COUNT, LaneUnit, Offer, define_lanes,
-};
+use nexbridge_dispatch::{Controller, HOLD_COUNT, LANE_COUNT, LaneUnit, Offer, define_lanes};
 use nexbridge_push_sum::gather::{Gather, GatherMessage, Sum};
 use nexbridge_types::battery::RevertWindow;
-use nexbridge_types::service::TotalsSource;
 use nexbridge_types::{Energy, GatewaySet, Level, NodeId, Power, SUPPORTED_LEVELS};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -18,31 +14,31 @@ define_lanes! {
     /// assignment.
     pub GATEWAY_LANE;
     /// Counts the sites that know that the epoch's basis counts them, and still follow its term's leases.
-    BASIS_LANE;
-    MEMBERSHIP_LANE;
+    pub(super) BASIS_LANE;
+    pub(super) MEMBERSHIP_LANE;
     /// The age of the epoch when the site joined it.
-    AGE_LANE;
+    pub(super) AGE_LANE;
     /// Counts the sites that deliver nothing under the leases of the basis's term, as after a restart.
-    IDLE_LANE;
+    pub(super) IDLE_LANE;
     /// The capacity of the other sites, if those leases have them in service.
-    KEPT_CAPACITY_LANE;
+    pub(super) KEPT_CAPACITY_LANE;
     /// The earliest time after a write at which the site's inverter reverts.
-    REVERT_TIME_LANE;
+    pub(super) REVERT_TIME_LANE;
     /// See [`TimerClasses`].
-    TIMER_CLASS_LANES[TIMER_CLASS_LANE_COUNT];
+    pub(super) TIMER_CLASS_LANES[TIMER_CLASS_LANE_COUNT];
     /// See [`RampLimits`].
-    RAMP_CAPACITY_LANE;
-    RAMP_RATE_LANE;
+    pub(super) RAMP_CAPACITY_LANE;
+    pub(super) RAMP_RATE_LANE;
     /// At each of the statement's `held_commands`, the initiator adds the shares of all sites that the leases count,
     /// and each site subtracts its own.
-    MISSING_POWER_LANES[2];
+    pub(super) MISSING_POWER_LANES[2];
     /// For each hold of the announced lease, the part that the site delivers.
-    RETURNED_POWER_LANES[HOLD_COUNT];
+    pub(super) RETURNED_POWER_LANES[HOLD_COUNT];
     end = pub EPOCH_LANE_COUNT
 }
 
 /// Counts the sites that know it. See [`Level::is_test`].
-const TEST_LANE: usize = EPOCH_LANE_COUNT;
+pub(super) const TEST_LANE: usize = EPOCH_LANE_COUNT;
 
 /// The most lanes that a node sums, including those that it does not know. With the check lane, a mask then takes
 /// four blocks of BLAKE3 output.
@@ -50,7 +46,7 @@ pub const MAX_LANE_COUNT: usize = 62;
 const _: () = assert!(TEST_LANE < MAX_LANE_COUNT);
 
 /// The sum of the durations of 500,000 sites then fits a lane.
-const DURATION_UNIT: Duration = Duration::from_millis(10);
+pub(super) const DURATION_UNIT: Duration = Duration::from_millis(10);
 
 pub type DispatchEpoch = Gather<MAX_LANE_COUNT>;
 pub type EpochSum = Sum<MAX_LANE_COUNT>;
@@ -185,68 +181,5 @@ impl MissingPower {
             *power -= other.interpolate(command);
         }
         self
-    }
-}
-
-/// The sum of an epoch's inputs.
-pub(crate) struct Gathered {
-    pub result: EpochResult,
-    pub idle_site_count: u32,
-    pub kept_capacity: Energy,
-    pub mean_age: Duration,
-    pub has_withholding_site: bool,
-    /// Of the earliest times at which the sites' inverters revert.
-    pub mean_revert_time: Duration,
-    pub timer_classes: TimerClasses,
-    pub ramp_limits: RampLimits,
-    pub missing_power: MissingPower,
-    pub returned_powers: [Power; HOLD_COUNT],
-}
-
-impl Gathered {
-    pub fn from_lanes(
-        sequence: u32,
-        statement: &Statement,
-        basis_site_count: Option<u32>,
-        lanes: [i32; MAX_LANE_COUNT],
-    ) -> Self {
-        if statement.layout.level.is_test() {
-            log::info!("the test lane counts {} sites", lanes[TEST_LANE]);
-        }
-        let unit = statement.get_unit();
-        let totals = FleetTotals {
-            lanes: std::array::from_fn(|lane| lanes[lane]),
-            unit,
-            topic: statement.topic,
-        };
-        let decode_mean =
-            |lane: usize| DURATION_UNIT * lanes[lane] as u32 / totals.get_site_count().max(1);
-        Self {
-            result: EpochResult {
-                sequence,
-                gateways: GatewaySet(lanes[GATEWAY_LANE] as u16),
-                membership_digest: lanes[MEMBERSHIP_LANE],
-                keeps_basis: basis_site_count == Some(lanes[BASIS_LANE] as u32),
-                source: TotalsSource::Gather,
-                has_gained_sites: basis_site_count
-                    .is_some_and(|count| count < totals.get_site_count()),
-                totals,
-            },
-            idle_site_count: lanes[IDLE_LANE] as u32,
-            kept_capacity: Energy(unit.decode(lanes[KEPT_CAPACITY_LANE])),
-            mean_age: decode_mean(AGE_LANE),
-            mean_revert_time: decode_mean(REVERT_TIME_LANE),
-            timer_classes: TimerClasses(TIMER_CLASS_LANES.map(|lane| lanes[lane])),
-            ramp_limits: RampLimits {
-                capacity: Energy(unit.decode(lanes[RAMP_CAPACITY_LANE])),
-                w_per_s: unit.decode(lanes[RAMP_RATE_LANE]) as f64,
-            },
-            missing_power: MissingPower {
-                commands: statement.held_commands.map(Power::from),
-                powers: MISSING_POWER_LANES.map(|lane| Power(unit.decode(lanes[lane]))),
-            },
-            returned_powers: RETURNED_POWER_LANES.map(|lane| Power(unit.decode(lanes[lane]))),
-            has_withholding_site: lanes[GATEWAY_LANE] >> u16::BITS != 0,
-        }
     }
 }

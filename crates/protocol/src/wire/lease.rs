@@ -1,6 +1,6 @@
 //! The times and the holds of an announced lease. Most depend on charge levels, so all have a fixed length.
 
-use super::announcement::EpochResult;
+use super::result::EpochResult;
 use nexbridge_dispatch::{HOLD_COUNT, Hold, INSTANT_MARGIN, LeaseTimes, RampDown};
 use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
 use nexbridge_types::{Instant, Power};

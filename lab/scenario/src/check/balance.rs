@@ -1,7 +1,8 @@
 //! P2: time to balance, and staying in the band.
 
+use super::group::Group;
 use super::reference::CentralDispatcher;
-use super::run::{Snapshot, slice_by_time};
+use super::samples::{Snapshot, slice_by_time};
 use super::throughput::check_throughput;
 use super::topology::{STOPPED, Segment};
 use super::{BalancePhase, DISPATCH_DEADLINE_S, Distribution, Figures, Rule, Run};
@@ -22,15 +23,6 @@ const SHARE_DELAY_S: f64 = 20.0;
 /// A fleet that has just touched the edge of the band may exceed it by this much, but never
 /// after its deadline.
 const ENTRY_HYSTERESIS_POINTS: f64 = 0.05;
-
-/// The sites of one component that have no battery fault.
-pub(super) struct Group<'a> {
-    pub run: &'a Run<'a>,
-    pub site_indexes: Vec<usize>,
-    /// All sites of the scenario, with the power limits that they can count on.
-    sites: &'a [Site],
-    pub holds_command: bool,
-}
 
 struct BalanceRules {
     time: Rule,
@@ -160,71 +152,6 @@ impl Run<'_> {
 }
 
 impl Group<'_> {
-    fn list_levels<'s>(
-        &'s self,
-        snapshot: &'s Snapshot,
-    ) -> impl Iterator<Item = (&'s Site, f64)> + Clone {
-        self.site_indexes
-            .iter()
-            .map(|index| (&self.sites[*index], snapshot.rows[*index].soc_percent))
-    }
-
-    /// The mean is weighted by capacity.
-    fn measure_deviations(&self, snapshot: &Snapshot) -> (f64, f64) {
-        let (mut capacity, mut stored, mut lowest, mut highest) =
-            (0.0, 0.0, f64::INFINITY, f64::NEG_INFINITY);
-        for (site, level) in self.list_levels(snapshot) {
-            capacity += site.nameplate.capacity.0 as f64;
-            stored += site.nameplate.capacity.0 as f64 * level;
-            (lowest, highest) = (lowest.min(level), highest.max(level));
-        }
-        (lowest - stored / capacity, highest - stored / capacity)
-    }
-
-    fn measure_spread(&self, snapshot: &Snapshot) -> f64 {
-        let (lowest, highest) = self.measure_deviations(snapshot);
-        highest.max(-lowest)
-    }
-
-    pub fn list_commands(&self, start_s: f64, end_s: f64) -> Vec<(f64, f64)> {
-        if self.holds_command {
-            self.run.list_commands(start_s, end_s)
-        } else {
-            vec![(end_s - start_s, 0.0)]
-        }
-    }
-
-    /// Whether every site's capacity share of every command in the interval is within its limits.
-    fn are_shares_within_limits(&self, start_s: f64, end_s: f64) -> bool {
-        let nameplates = self
-            .site_indexes
-            .iter()
-            .map(|index| self.sites[*index].nameplate);
-        let capacity_wh: f64 = nameplates
-            .clone()
-            .map(|nameplate| nameplate.capacity.0 as f64)
-            .sum();
-        self.list_commands(start_s, end_s)
-            .into_iter()
-            .all(|(_, command_w)| {
-                nameplates.clone().all(|nameplate| {
-                    let share_w = command_w * nameplate.capacity.0 as f64 / capacity_wh;
-                    (-nameplate.max_charge.0 as f64..=nameplate.max_discharge.0 as f64)
-                        .contains(&share_w)
-                })
-            })
-    }
-
-    pub fn format_name(&self) -> String {
-        match self.holds_command {
-            true => "the connected sites".to_owned(),
-            false => format!(
-                "the island of site {}",
-                self.run.scenario.sites[self.site_indexes[0]].id
-            ),
-        }
-    }
-
     /// Alternates between approaching the band and staying in it. Only a command beyond a site's
     /// limits permits a new approach.
     fn check_period(&self, mut snapshots: &[Snapshot], rules: &mut BalanceRules) {

@@ -1,14 +1,11 @@
 //! The command of a scenario with a baseline, the timing of its announced steps, and its charge target.
 
 use super::response::Deviation;
-use super::run::slice_by_time;
+use super::run::EARLY_START_S;
+use super::samples::slice_by_time;
 use super::{DISPATCH_DEADLINE_S, Figures, Rule, Run};
-use crate::{Scenario, SetpointRow, Traces};
-use nexbridge_types::Power;
 use std::collections::BTreeSet;
 
-/// Sites may start an announced step this long before its time.
-const EARLY_START_S: f64 = 0.25;
 /// Under the reference conditions, it is within tolerance this long after its time.
 const MAX_STEP_DELAY_S: f64 = 0.05;
 /// An earlier change of the command may still be under way for this long.
@@ -16,29 +13,6 @@ const RESPONSE_TIME_S: f64 = 0.3;
 /// The recovery is decided by the first epoch of its lead, and the trace has one status a second.
 const MIN_NOTICE_SHARE: f64 = 0.75;
 const TARGET_BAND_POINTS: f64 = 5.0;
-
-/// Returns the sum of the layers at each change of one. An announced change counts from its early start.
-pub(super) fn list_commands(scenario: &Scenario, traces: &Traces) -> Vec<SetpointRow> {
-    let schedule = (scenario.schedule.iter()).map(|row| (row.time_s - EARLY_START_S, 0, row.power));
-    let recovery =
-        (traces.recovery.iter()).map(|row| (row.time_s - EARLY_START_S, 1, Power(row.power_w)));
-    let setpoints = (traces.setpoints.iter()).map(|row| (row.time_s, 2, row.power));
-    let mut changes = Vec::from_iter(schedule.chain(recovery).chain(setpoints));
-    changes.sort_by(|left, right| left.0.total_cmp(&right.0));
-    let mut layers = [Power::ZERO; 3];
-    let commands = changes
-        .chunk_by(|left, right| left.0 == right.0)
-        .map(|group| {
-            for &(_, index, power) in group {
-                layers[index] = power;
-            }
-            SetpointRow {
-                time_s: group[0].0,
-                power: layers.into_iter().sum(),
-            }
-        });
-    commands.collect()
-}
 
 /// Whether `power_w` is a sum of values that the layers have had until `time_s`. A gateway that has just started, or is
 /// cut off, may lack any layer or have an old value of it.

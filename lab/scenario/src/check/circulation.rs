@@ -3,9 +3,10 @@
 //! The circulating power is the lesser of the summed discharge and the summed charge power of all batteries. A cap
 //! binds from its deadline, and from the first status that calls it delivered, until the operator raises it.
 
-use super::run::slice_by_time;
+use super::conditions::{compute_overshoot_share, compute_stop_time_s};
+use super::samples::slice_by_time;
 use super::{DISPATCH_DEADLINE_S, Figures, Rule, Run};
-use crate::{FaultAction, Inverter, LimitRow, Scenario};
+use crate::{FaultAction, LimitRow};
 use std::ops::Range;
 
 /// A cap binds this soon in a fleet with ideal inverters and reference links that has no fault.
@@ -20,8 +21,6 @@ const INFORMED_TIME_S: f64 = DISPATCH_DEADLINE_S;
 const FLOOD_TIME_S: f64 = 0.3;
 const FLOOD_ROUND_TRIP_COUNT: f64 = 6.0;
 const FLOOD_BURST_COUNT: f64 = 3.0;
-/// An inverter has settled after this many of its lags.
-const SETTLING_LAG_COUNT: f64 = 8.0;
 /// An overshoot has ended this long after the last snapshot before its step.
 const RINGING_TIME_S: f64 = 3.0;
 /// Sites round their powers to whole watts, and each lane to its unit.
@@ -40,17 +39,6 @@ fn list_samples(run: &Run) -> Vec<(f64, f64)> {
         (snapshots.map(|snapshot| (snapshot.time_s, snapshot.compute_circulating_w() / 2.0)))
             .collect()
     })
-}
-
-/// Returns the time in which the slowest inverter goes from its rating to 0 W.
-pub(super) fn compute_stop_time_s(scenario: &Scenario) -> f64 {
-    let inverters = (0..scenario.sites.len()).map(|index| scenario.get_inverter(index));
-    (inverters.map(|inverter| {
-        inverter.dead_time_s
-            + SETTLING_LAG_COUNT * inverter.lag_s
-            + 100.0 / inverter.ramp_limit_percent_per_s
-    }))
-    .fold(0.0, f64::max)
 }
 
 /// Returns the periods in which some batteries may still follow a command whose sign has been reversed. The others do
@@ -82,14 +70,6 @@ fn compute_offset_power_w(run: &Run) -> f64 {
     let [discharge_w, charge_w] =
         [1.0, -1.0].map(|sign| (offsets_w.clone().map(|power_w| (sign * power_w).max(0.0))).sum());
     f64::max(discharge_w, charge_w)
-}
-
-/// Returns the share of a step by which `inverter` overshoots it.
-pub(super) fn compute_overshoot_share(inverter: &Inverter) -> f64 {
-    let ratio = inverter.damping_ratio.filter(|ratio| *ratio < 1.0);
-    ratio.map_or(0.0, |ratio| {
-        (-std::f64::consts::PI * ratio / (1.0 - ratio * ratio).sqrt()).exp()
-    })
 }
 
 /// Returns the power by which the underdamped inverters may overshoot their steps around `time_s`. They do so after

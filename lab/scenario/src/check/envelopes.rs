@@ -3,8 +3,8 @@
 //! A site is guaranteed its *static envelope*: its part of each limit above it, when all enrolled sites share them. The
 //! connected sites can deliver at most the maximum flow of the tree.
 
-use super::circulation::{compute_overshoot_share, compute_stop_time_s};
-use super::run::slice_by_time;
+use super::conditions::{compute_overshoot_share, compute_stop_time_s};
+use super::samples::slice_by_time;
 use super::topology::Topology;
 use crate::{LimitChange, Scenario, Traces};
 use nexbridge_types::limit::LimitKind;

@@ -1,7 +1,7 @@
 //! Expected power: the setpoint, clamped to what the connected sites can deliver.
 
 use super::envelopes::Envelopes;
-use super::run::Snapshot;
+use super::samples::Snapshot;
 use super::topology::{Segment, Topology};
 use crate::{Fault, FaultAction, Scenario, Site};
 use nexbridge_types::zone::Direction;

@@ -2,7 +2,7 @@
 
 use super::losses::{Loss, has_dense_snapshots, is_heavy_loss, list_losses};
 use super::response::Deviation;
-use super::run::Snapshot;
+use super::samples::Snapshot;
 use super::{DISPATCH_DEADLINE_S, Rule, Run, Verdict};
 use std::ops::Range;
 

@@ -2,7 +2,7 @@
 
 use super::Run;
 use super::ramp::compute_deadline_s;
-use super::run::Snapshot;
+use super::samples::Snapshot;
 use super::timing::find_derate_onsets;
 use crate::{Fault, FaultAction, Settings};
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,7 +1,7 @@
 //! Measures the response time, the time outside and the worst error from the summed battery power.
 
 use super::ramp::compute_ramp_time_s;
-use super::run::slice_by_time;
+use super::samples::slice_by_time;
 use super::timing::{TRANSIENT_S, get_expected_w};
 use super::tolerance::RELATIVE_TOLERANCE;
 use super::tracking::find_worst_error;

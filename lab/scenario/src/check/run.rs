@@ -1,40 +1,25 @@
 //! A scenario and its traces, indexed for the checkers.
 
 use super::Rule;
+use super::conditions::is_degraded;
 use super::envelopes::Envelopes;
 use super::expected::ExpectedPower;
 use super::lies::list_isolations;
 use super::log_outages::list_log_outages;
-use super::swing::is_degraded;
+use super::samples::{Snapshot, slice_by_time};
 use super::tolerance::Tolerance;
 use super::topology::Topology;
-use crate::traces::{BatteryRow, PowerRow};
+use crate::traces::PowerRow;
 use crate::{Fault, Scenario, SetpointRow, Site, Traces};
 use nexbridge_types::Power;
 use nexbridge_types::zone::Direction;
 use std::borrow::Cow;
 use std::ops::Range;
 
+/// Sites may start an announced step this long before its time.
+pub(super) const EARLY_START_S: f64 = 0.25;
 /// The longest accepted gap in `power.csv`.
 const MAX_POWER_GAP_S: f64 = 0.101;
-
-/// The battery rows of one time, by site index.
-pub(crate) struct Snapshot<'a> {
-    pub time_s: f64,
-    pub rows: Cow<'a, [BatteryRow]>,
-}
-
-impl Snapshot<'_> {
-    pub(super) fn sum_power_w(&self, site_indexes: &[usize]) -> f64 {
-        (site_indexes.iter().map(|index| self.rows[*index].power_w)).sum()
-    }
-
-    /// The part of the sites' absolute power that cancels in the sum.
-    pub(super) fn compute_circulating_w(&self) -> f64 {
-        let powers_w = self.rows.iter().map(|row| row.power_w);
-        powers_w.clone().map(f64::abs).sum::<f64>() - powers_w.sum::<f64>().abs()
-    }
-}
 
 pub(crate) struct Run<'a> {
     pub scenario: &'a Scenario,
@@ -81,17 +66,6 @@ fn remove_repetitions(setpoints: &[SetpointRow], duration_s: f64) -> Vec<Setpoin
     changes
 }
 
-/// The elements whose time is in the closed interval. `items` must be sorted by time.
-pub(super) fn slice_by_time<T>(
-    items: &[T],
-    start_s: f64,
-    end_s: f64,
-    get_time: impl Fn(&T) -> f64,
-) -> &[T] {
-    let items = &items[items.partition_point(|item| get_time(item) < start_s)..];
-    &items[..items.partition_point(|item| get_time(item) <= end_s)]
-}
-
 impl<'a> Run<'a> {
     pub fn new(scenario: &'a Scenario, traces: &'a Traces) -> Self {
         let duration_s = scenario.settings.duration_s;
@@ -129,10 +103,7 @@ impl<'a> Run<'a> {
             traces,
             duration_s,
             power: slice_by_time(&traces.power, 0.0, duration_s, |row| row.time_s),
-            changes: remove_repetitions(
-                &super::baseline::list_commands(scenario, traces),
-                duration_s,
-            ),
+            changes: remove_repetitions(&list_commands(scenario, traces), duration_s),
             fault_times,
             lie_times,
             expected: ExpectedPower::new(
@@ -336,4 +307,27 @@ impl<'a> Run<'a> {
         });
         rule
     }
+}
+
+/// Returns the sum of the layers at each change of one. An announced change counts from its early start.
+pub(super) fn list_commands(scenario: &Scenario, traces: &Traces) -> Vec<SetpointRow> {
+    let schedule = (scenario.schedule.iter()).map(|row| (row.time_s - EARLY_START_S, 0, row.power));
+    let recovery =
+        (traces.recovery.iter()).map(|row| (row.time_s - EARLY_START_S, 1, Power(row.power_w)));
+    let setpoints = (traces.setpoints.iter()).map(|row| (row.time_s, 2, row.power));
+    let mut changes = Vec::from_iter(schedule.chain(recovery).chain(setpoints));
+    changes.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let mut layers = [Power::ZERO; 3];
+    let commands = changes
+        .chunk_by(|left, right| left.0 == right.0)
+        .map(|group| {
+            for &(_, index, power) in group {
+                layers[index] = power;
+            }
+            SetpointRow {
+                time_s: group[0].0,
+                power: layers.into_iter().sum(),
+            }
+        });
+    commands.collect()
 }

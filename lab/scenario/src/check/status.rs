@@ -1,7 +1,7 @@
 //! P1: the gateway's status is true, fresh, and hides no shortfall.
 
 use super::baseline::is_sum_of_past_layers;
-use super::run::slice_by_time;
+use super::samples::slice_by_time;
 use super::topology::count_visible_sites;
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
 use crate::Site;

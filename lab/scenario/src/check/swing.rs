@@ -1,31 +1,16 @@
 //! P1: power never swings outside the range that zero and the last two commands span.
 
 use super::ramp::compute_deadline_s;
-use super::run::slice_by_time;
+use super::samples::slice_by_time;
 use super::timing::get_expected_w;
 use super::{DISPATCH_DEADLINE_S, Distribution, Figures, Rule, Run};
-use crate::{RevertTimer, Scenario, Settings};
-use nexbridge_fleet::topology::TopologyReport;
+use crate::{RevertTimer, Scenario};
 use nexbridge_types::battery::REVERT_TIMEOUT;
 
 /// The range binds from this long after a fault event.
 const SWING_DEADLINE_S: f64 = 3.0;
 /// With an inexact reversion timer, it binds from this long after the timer can last expire.
 const TIMER_MARGIN_S: f64 = 0.5;
-
-/// Whether the fleet may be late or short: its links are slower than mobile ones, or its mesh fails
-/// `fleet check`. Too many links fail that check too, but slow nothing.
-pub(super) fn is_degraded(scenario: &Scenario) -> bool {
-    let ids = scenario.sites.iter().map(|site| site.id);
-    let mut report = TopologyReport::new(ids, &scenario.links).expect("links name sites");
-    report.high_degree_sites.clear();
-    has_slow_links(&scenario.settings) || !report.is_healthy()
-}
-
-/// Whether the links are slower than mobile ones.
-pub(super) fn has_slow_links(settings: &Settings) -> bool {
-    settings.compute_link_slowness() > 1.0
-}
 
 /// Returns the time after a fault event from which the range binds.
 fn compute_swing_deadline_s(scenario: &Scenario) -> f64 {

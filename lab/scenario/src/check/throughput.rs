@@ -5,8 +5,8 @@
 //! snapshots, which are too sparse to place a step.
 
 use super::Rule;
-use super::balance::Group;
-use super::run::{Snapshot, slice_by_time};
+use super::group::Group;
+use super::samples::{Snapshot, slice_by_time};
 use super::timing::TRANSIENT_S;
 
 const DELAY_S: f64 = 600.0;

@@ -1,6 +1,6 @@
 //! Periods out of tolerance, recovery time and dispatch accuracy, from the summed battery power.
 
-use super::run::slice_by_time;
+use super::samples::slice_by_time;
 use super::tolerance::Tolerance;
 use super::topology::STOPPED;
 use super::{DISPATCH_DEADLINE_S, Distribution, Figures, Run};

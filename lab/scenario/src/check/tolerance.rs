@@ -1,6 +1,6 @@
 //! The tolerance of the summed power.
 
-use super::run::{Snapshot, slice_by_time};
+use super::samples::{Snapshot, slice_by_time};
 use crate::Scenario;
 
 pub(super) const RELATIVE_TOLERANCE: f64 = 0.01;

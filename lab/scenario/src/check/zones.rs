@@ -3,9 +3,10 @@
 //! The manifest's limits always bind. One of the operator binds from its deadline, and from the first status that calls
 //! it delivered, until the operator raises it.
 
-use super::circulation::{ROUNDING_W_PER_SITE, compute_ringing_power_w, compute_stop_time_s};
+use super::circulation::{ROUNDING_W_PER_SITE, compute_ringing_power_w};
+use super::conditions::compute_stop_time_s;
 use super::expected::RESERVE_POINTS;
-use super::run::slice_by_time;
+use super::samples::slice_by_time;
 use super::{DISPATCH_DEADLINE_S, Figures, Rule, Run};
 use crate::FaultAction;
 use crate::traces::ZonePowerRow;

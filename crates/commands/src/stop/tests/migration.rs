@@ -1,6 +1,7 @@
 //! The stop files of the versions up to 0.3.0.
 
-use super::super::migration::{DatedClaim, decode_dated_entries};
+use super::super::dated_claim::DatedClaim;
+use super::super::migration::decode_dated_entries;
 use super::*;
 use nexbridge_types::signed::sign_bytes;
 use nexbridge_types::stop::{KeyHistory, KeyRemoval};

@@ -1,7 +1,7 @@
 //! A Kalman filter for the gain and the offset of an inverter, and an estimate of its meter's noise.
 
 use crate::limits::PowerRange;
-use crate::slew::RATING_TOLERANCE;
+use crate::tolerance::RATING_TOLERANCE;
 use nexbridge_types::inverter::InverterProfile;
 
 /// Standard deviations of an unknown gain, and of an unknown offset as a share of the rating.

@@ -1,7 +1,7 @@
 //! Without faults, neighbors carry the payments, and the pool only a small residual.
 
 use super::deadlines::SAVE_DEADLINE_S;
-use crate::check::swing::has_slow_links;
+use crate::check::conditions::has_slow_links;
 use crate::check::{ClearingFigures, DISPATCH_DEADLINE_S, Figures, Rule, Run};
 use crate::traces::{Counterparty, RecordState};
 use nexbridge_fleet::topology::TopologyReport;
