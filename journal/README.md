@@ -1,7 +1,8 @@
 # Journal
 
 One file per design decision: the problem, every option with its numbers, and what failed. An entry describes the system
-of its day; [the manual](../README.md#documentation) describes the present. [bugs/](bugs) has one file per bug, with its cause and its test.
+of its day; [the manual](../README.md#documentation) describes the present. Sections named "Detailed rules" hold the formulas and rare cases that the manual
+leaves out. [bugs/](bugs) has one file per bug, with its cause and its test.
 
 ## Dispatch and failover
 

@@ -231,3 +231,96 @@ The independent check found that `fleet retire` got honest sites suspended. It s
 audit of an earlier epoch was out of bounds. A grace period would depend on the ramp and on a gateway's memory, and exempting retiring sites would
 free exactly the site that the authority distrusts. The manifest now keeps each member's highest ratings, and audits use those. The price is that
 correcting a rating downward does not narrow what that site can claim.
+
+## Detailed rules
+
+| Lie | Outcome | Alarm in status |
+|---|---|---|
+| A forged result, period or time | Ignored: only a gateway's signature counts | None |
+| Totals that the fleet's ratings rule out | The last good result stays in use for up to 60 s, and an audit starts | The fleet's totals are impossible for its ratings |
+| A false offer, concealed by a false meter reading | An audit starts, if the gateways have a grid meter | The grid meter contradicts the sites' meters |
+| A false offer alone | An audit starts if the error exceeds the largest site's rating | The sites do not deliver what they offer |
+| A withheld sum, or one whose masks do not cancel | The fleet idles, and an audit starts after 10 s | Epochs do not finish |
+| A total that denies the gateway majority | The same | The fleet's totals miscount the gateways |
+| A false clock, for a gateway after a blackout | One site sets no fleet time, and no mesh time below the stored one. It can delay the anchor until `fleet set-time` | Settlement waits for the time |
+| A false age of a relayed announcement | It counts only up to the receiver's own clock, or half the signed duration of an epoch | None |
+
+Two powers disagree if they differ by more than 1% plus 0.1% of the fleet's rating in at least four successive results, for over 3 s.
+Faults cause the same signs, so an audit can start without an alarm. The grid meter raises one after a further 10 s. Undelivered
+offers and missing gateways raise one only when an audit finds a culprit. Audits that find none become rarer, down to one in 5 minutes,
+until a new sign appears or a mismatch grows by a quarter. They do not while the fleet has no usable result.
+
+The gateway that starts the epochs selects one of them and one quantity, such as a knot of the offer curve. Each site
+signs commitments to the masks and sums on its links, and a zero-knowledge proof that its own input is within the
+highest ratings that it has ever been enrolled with: for powers 125% of the larger one, or of 1% of the capacity per hour if that is more. No input is opened. The gateway compares both ends of every link
+and verifies the proofs. Without an alarm it audits a random recent epoch every 5 minutes, in which every site
+commits and one in 16 proves.
+
+Reports travel along the epoch's tree, where a relay can drop them. The gateway then asks for each missing one by a signed
+query. Queries and answers are flooded, so no site can suppress them. In an epoch without a total, the same queries follow the
+missing sum from node to node. The evidence ends at a *gap*: a node that is silent for 5 s or has no record of the epoch, or a link
+whose ends disagree.
+
+A crash leaves a gap too, so the gateway asks the nodes around it. A crash, a pause or a partition interrupts their links. A gap is
+*confirmed* only by links that have worked without interruption from the audited epoch until after that question:
+
+| Gap | Confirmed if |
+|---|---|
+| A node | Two of its neighbors have such a link. If the node is silent, both have also relayed the query and seen no answer for 4 s. A single neighbor confirms only a gap of its own link |
+| A link | It is such a link, the sign has lasted 10 s, and 2 s later neither end has advanced, abandoned the epoch or waits for a third node |
+
+| `kind` in `exclusions` of `GET /v1/status` | Cause | Effect |
+|---|---|---|
+| `link_cut` | Two neighbors have signed contradicting reports | Their link is unused for an hour |
+| `link_cut` | The link is a confirmed gap in two audits | The same for 10 minutes |
+| `named` | An invalid proof, or contradictions with two neighbors or with a gateway | Its neighbors drop its datagrams until it has a new key |
+| `suspended` | The site admits an input that no battery explains, ignores a cap on its power in two audits, or is part of two confirmed gaps that are not on the same link | The same for 10 minutes |
+
+A battery under local control can move more power than it is enrolled with. A site that admits that gets a warning in status, and the
+others cover for it. If the totals are impossible or a sign has lasted 10 s, it must *cap* the power that it reports for 10 minutes, or until its ratings are raised.
+Status then has a critical alarm that names it, and `uncontrolled_w` is null.
+
+Only signed statements name a site, and an unconfirmed gap excludes nobody, so a site that crashes in any number of audits stays a
+member. If two unconfirmed gaps in succession have a site in common, status warns for 10 minutes: "Audits repeatedly end at site 17".
+
+Gateways store the verdicts in `verdicts.json`, and sign them again when their signer is rekeyed or retired. Every node that starts gets them from its neighbors.
+
+Each figure is the worst of up to five simulations of 4,000 sites under the reference conditions, counted from the start of the lie.
+In some of them the liar is a gateway's neighbor.
+
+| `action` | The site | Outcome | Power in tolerance after |
+|---|---|---|---|
+| `lie_offer` | Adds `value` MW (default 40) to every knot and to its metered power | Named after 9 s | 12 s |
+| `lie_curve` | The same without the metered power; measured with 400 MW | Named after 11 s | 14 s |
+| `lie_check` | Puts 1 in the check lane | Named after 18 s | 22 s |
+| `lie_quorum` | Removes the gateways from its sum | Named after 18 s | 20 s |
+| `lie_stall` | Answers on its links, but never sends its sum | Suspended after 32 s | 35 s |
+| `lie_sink` | Takes its children's sums, but selects no parent | Suspended after 42 s | 44 s |
+| `lie_mute` | Drops every message of an audit; measured with `lie_offer`, `lie_check` and `lie_quorum` | Suspended after 42 s | 45 s |
+| `lie_result` | Starts epochs with forged results and a latency of 65 s, as `g0` and as itself | Ignored | Never out |
+| `lie_time` | Announces a time `value` seconds ahead (default 3,600) | Ignored | Never out |
+| `lie_age` | Adds `value` seconds (default 0.7) to the age of the announcements that it relays | Bounded | Never out |
+
+On 4,000 real sites that share one machine, a full audit takes 11 s. These are three alternating pairs of runs, each with 13
+reversals in 26 s and no settlement. `grid_meter_offset_mw = 1000` kept full audits running for about three quarters of the time.
+
+| | Without audits | With audits |
+|---|---|---|
+| Response time: median; slowest (s) | 0.20 to 0.21; 0.23 to 0.28 | 0.21; 0.24 to 0.25 |
+| CPU per site, median (% of a core) | 0.13 | 0.17 |
+| Memory per site, largest (PSS, MiB) | 1.39 | 1.76 |
+
+- A lie within the site's own bounds passes. So does one in a lane that no nameplate bounds, such as the balancing
+  statistics, or in the ratio consensus for the mean level. Those can misdirect balancing.
+- A site that withholds sums or answers signs nothing false, so it is only suspended. It can stall the fleet again every
+  10 minutes until the authority retires it. One that delays every sum by under 10 s slows the epochs, and is not found.
+- A liar that imitates a fault in every audit gets only that warning, and lies until the authority retires it. It can drop its links,
+  blame an absent neighbor, admit an excess of power that leaves no lasting sign, or claim that newer sums have evicted its record. No gateway can tell it from an honest site with that fault.
+- An audit has 64 queries. A relay that drops more reports than that can keep it inconclusive.
+- Every hop adds to an announcement's age, so no gateway can sign it. A site can shift its neighbors' timing by up to half an epoch's
+  duration. In two of four fleets of 18 sites, that briefly put the power off by up to 1.7 tolerances.
+- Two colluding sites can hide a lie on their common link only within their summed bounds, but can get a common neighbor named.
+- Without a grid meter, a concealed false offer waits for a routine audit. One that samples the site and a false quantity takes hours.
+- An honest fleet raised an alarm in 3 of 300 campaign seeds with field inverters, and in 2 of 10,000 with ideal
+  ones. No site was named or suspended in either, and no link cut.
+- An audit follows one gap, so other sites' crashes delay the suspension of a site that withholds messages.

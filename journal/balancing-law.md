@@ -125,3 +125,64 @@ This does not prove that a particular seed is infeasible. A search among the def
 With offsets of up to 0.9 points, a site at an offset distance of 2.9 points may already be in the band, and one at 1.1 may not be. At 0.06C that stretch takes 1,080 s, more than the 600 s after which sites must stop charging each other. Stopping by the true level would reveal the offset, so the site continues. With 4,000 EIA-860 batteries at zero, throughput is then 1.8 times the allowance in the worst 5 minutes.
 
 With 200 EIA-860 batteries, one fleet needs 135 s against the central 110 s. Its 0.06C site is above the mean and runs at full power throughout. The others balance to 1.07 points of offset level, and their losses lower the mean from 49.805 to 49.760%, which costs that site the 25 s. Stopping them at the true band would reveal the offset.
+
+## Detailed rules
+
+While the fleet balances, the inner knots hold spare power instead of those shares. They decide which sites yield when the command is large, or when the sites on one side of the mean have less power than those on the other:
+
+| Knot | A site that the knot moves toward the mean, or that has room | A site that the knot would move further out |
+|---|---|---|
+| ±1 | Moves at most about 1.2 points beyond the mean, and no faster than it can brake | Keeps balancing |
+| ±2 | Moves on slowly to 2 points | All but stops balancing |
+
+Where its offset may put a site at the edge of the band, it moves outward with at most twice its capacity share of the command, and so not at all at a command of zero. Small sites get shorter distances, because they need little energy. A site that is slower to reach the band than its offset can explain keeps its full balancing power up to ±2.
+
+While a limit keeps any unbalanced site from approaching the mean, a site that may be in the band keeps only the power at ±2 that the command or the other sites' inner knots absorb, and moves outward only in the command's direction. In that direction, the second knot of every free site holds at least a multiple of its capacity share of the command, so that the fastest do not empty first.
+
+The other lanes hold capacity, stored energy, metered power, counts of sites, the time to the band, the slew demand and the figures for status. The sums fit 500,000 sites.
+
+[Leases](../docs/protocol.md#leases) make all sites change together, but only to a few milliseconds, and the error grows with the change between offers.
+
+- The sites share a slew budget in proportion to the current tolerance. It is larger where ramps have finer steps, and smaller on a slow mesh or while any site's ramps may be late.
+- A ramp has a [step](../docs/protocol.md#leases) every 50 to 500 ms, depending on the size of the fleet. A site skips the steps at which its power hardly changes.
+- A curve that starts from zero reaches its balancing power in 6 s, or 19 s at the coarsest steps, if the tolerance allows. A returning site first waits for a mean that includes its own level, and its first curve is within the slew limit.
+- Where sites may not charge each other, a slow inverter takes a share late and gives one up early, so a handover is short of the command rather than beyond it.
+- If the budget would make a site miss the balance deadline or cross the band, the site follows the slowest ramp that is in time.
+
+A result applies in one quick ramp at a [takeover](../docs/protocol.md#takeovers), or if a limit withholds half a tolerance of a site's assignment.
+
+A site offers what it can sustain for 10 s, and stops 0.75 points of offset level short of empty and full: 0 to 1.5 true points. Its power tapers over the 0.28 points per C before that stop, so a battery of up to 1.08C gives its rating until 1.8 points from either end. Every write is checked against the limits again, however old its offer is.
+
+| Fault | Reaction |
+|---|---|
+| Trip, two failed polls 0.5 s apart, or no answer for 2.4 s | Leaves service in the next offer. |
+| Charge in steps of up to 1 point | Interpolates with the energy meter. Stops half a step earlier at an owner's limit, because the device may round down or up. |
+| Charge jumps | Follows the meter. Accepts the new level after 30 s, unless it is 0%, or after 2 s if the site has read only 0% since it started. |
+| Charge reads 0% from the start | Claims the mean level and charges at 5% of its limit until the reading moves. At the site's first start in a fleet that has had no setpoint, the reading counts as true. |
+| Charge stuck | Drains after 20 points of travel on the meter alone, or 1.5 points if the stuck value was plausible. Losses and standby consumption do not count, but narrow the charge limits until the reading moves. |
+| Energy registers are coarse, stall, read 0, reset, roll over, or disagree with the power by over 20% | Integrates metered power instead. |
+
+`Controller::set_owner_limits` takes a charge range and power limits. The charge range applies to the offset level with the 0.75-point reserve, so the level at which the mesh sees the site stop reveals the limit but not the offset. A power limit below the current power binds at once and leaves the fleet short until the next offer is in use.
+
+- Lost sites hold their balancing flows for 2 s. With round trips of 200 to 300 ms, or long bursts of loss, the takeover can need over 3 s, and under a small command the fleet's power is then outside the range from zero to the command.
+- While the end of a hold is uncertain, the fleet can be short by the lost sites' net power, which in a small balancing fleet can exceed the command.
+- Sites that die within about 0.15 s of a setpoint hold a part of its step, or its overdrive pulse, which the survivors know only from a grid meter. They also do not finish a balancing ramp.
+- In a fleet of thousands with slow links, bursts of loss and a lattice-like mesh, an epoch can take 10 s, and status is as old.
+- Power can also leave that range when a battery derates, ignores its setpoint or stops answering, which shows only after a few readings. One that ignores every write first holds its power for the revert timeout.
+- When more than half of the sites are down and links lose datagrams in bursts, results omit many sites that hang on one link, and power can miss its deadline by 30 s.
+- With round trips above 300 ms, sites never charge each other. They balance only through the split of the command, so not at a command of zero, and without a deadline.
+- Starting from zero costs 5 to 15 s of the balance deadline. A fleet that a central dispatcher needs nearly 50 s for can be late, and so can one on slow links.
+- Under commands above 60% of the rating, the secret offsets hide which site needs the scarce power. [No law that hides them is as fast as one that knows them](balancing-law.md#the-offset-conflicts-with-the-deadline).
+- A battery above 1.08C tapers further than 1.8 points from empty or full, so a saturated fleet of them can fall short there.
+- A site below about 0.11C needs more than 600 s for the 1.5 points in which its offset hides whether it is in the band. It can still be charging from other sites then.
+- Metered power is the mean of each site's writes from 1.25 to 0.8 s before the epoch, plus the deviation of its newest reading.
+  Sites that disagree about that time can misstate it by up to 5% of a small command while balancing ramps.
+- An empty site that restarts in an active fleet charges at 5% of its limit until its reading moves, which takes 7 s at 0.5C with a resolution of 0.01 points, and 12 minutes with one of 1 point.
+
+The fleet model tries a change of the law without the mesh:
+
+```sh
+cargo run --release -p nexbridge-dispatch --example fleet_model -- --sites 200 --amplitude 0 --seeds 10
+```
+
+It runs the real controller and battery model on a mesh that is reduced to its timing, and prints each seed's balance time beside the central dispatcher's, and its largest error. [Performance](../docs/performance.md) has the figures of whole fleets.

@@ -103,3 +103,49 @@ measure that.
 Pipelining alone (76665c2). It removes about 30% of the driver's own cost and half of the segments
 that the battery simulator handles. It costs a device without pipelining one reconnect at start-up.
 Deferring was removed: it added a state, and a read before the write on the setpoint's critical path.
+
+## Detailed rules
+
+| Situation | Behavior |
+|---|---|
+| Setpoint | The driver reads the scale factor, limits the power to the device's ratings and live limits, rounds toward zero and writes. The newest setpoint waits until it is written. |
+| Polling | About once a second, in the segment of a write if the device allows pipelining. Limits and settings are read every few seconds. |
+| Busy response, lost request | The request is repeated. After 2 s and two request cycles without a reading the battery leaves service, and after 3 s without progress the driver reconnects. A response must take under 1 s. A pause of the site's own process does not time out a poll. |
+| Refused read | A refused range is split at its widest gap, down to single points, and joined again when the device recovers. After any other exception the read is repeated once. A limit or fault that cannot be read keeps its last value, also across connections. |
+| Failed connection | The driver resolves the host name again, so a device may get another address. It uses the address that has last worked if the name has it, and otherwise the first. Until an address has worked, it tries each in turn after five failures. |
+| Incomplete SunSpec models | If the chain has no end model or lacks a needed model, the driver keeps reading its end, and reconnects when that changes. |
+| Charge level up to 5 points beyond 0 to 100% | It counts as empty or full. |
+| Power register narrower than the rating | The site stays within 85% of its range and warns, until the device has been seen to fit that scale factor to the power. The enrolled rating applies if the device reports none. A range of at most 10% of the rating is first tested with 125% of it, or 5% of the rating, until a reading wraps, and again every 10 minutes. |
+| Power register that overflows by its noise | A jump from the last 5% at the setpoint's end of the range to those at the other end is unwrapped. There, the code for "not implemented" repeats the previous power for up to 4 s. |
+| Refused write | The battery leaves service, and the cause names the point. A device that repeatedly refuses a power that it has not accepted in between stays out for 4 s to 2 minutes each time. |
+| Exit on a signal or an error | The site writes 0 W. After a panic it acts like `site idle --after-crash`. |
+
+A scale factor that changes between its read and the write applies to that one setpoint. Modbus offers
+no way to exclude that.
+
+The timeout is the least whole number of seconds, from 2, for which the timer cannot expire within 1 s, two request cycles, or 1.5 times the
+measured time between writes. SunSpec lets a timer be off by 2 s, and the site allows for that unless [commissioning](../docs/inverters.md#commissioning) has measured its error.
+
+| A fast device | Timeout | Its power ends after the last write |
+|---|---|---|
+| Not commissioned, or too slow to be measured | 3 s | 1 to 5 s. The other sites take over at 3 s |
+| Exact timer | 2 s | 2 s |
+| Timer that counts whole seconds | 2 s | 1 to 2 s |
+| Late timer | 2 s | 2 s, and up to its measured error more |
+
+The timeout is rounded up to the register's step, and doubled while the device refuses it. The refused value is tried again after 5 s,
+and then ever less often. If the timer may have expired, it is also restarted before the next power is written.
+
+That is 8 to 12 requests a second under a steady command. Many inverters need 0.3 to 1 s between requests. If three requests in a
+row that closely follow a response are dropped or get exception 6, the driver changes to a pause of 1.1 s, and shortens it for as long as the device
+answers. It tries a shorter one again after 30 s, and then ever less often. Commissioning stores the pause that it has found. With that
+or with `min_request_interval_ms`, no request comes too early.
+
+A *request cycle* is six responses and pauses. A device with a pause takes one setpoint and one poll per cycle, so it follows a small change
+within 2 s at a pause of 0.33 s, and within 7 s at 1.1 s. A change by over a quarter interrupts the poll once, and 0 W always does.
+
+A timer with a SunSpec model is written again after every setpoint, which is the only way to restart it that SunSpec
+certifies. A timer at a plain address may be a parameter in flash memory, so `start` writes it only when it differs. If such a timer
+needs the write, put it in `setpoint`; put settings that wear the flash in `start`.
+
+A step of `start` without effect is repeated every 5 s. The site detects an automatic power scale by itself if the range at 0 W is at most 10% of the rating; `site commission` does not. Without energy registers, the site integrates its power readings, which omits any time in which it is down.

@@ -73,3 +73,30 @@ Of 1,000 fresh runs of `--random-faults 92000000-92000999 --limits`, half with f
 - The random faults have no timed limits.
 - One absent site keeps a first cap `partial`, because gateways count the informed sites and do not list them. They forget the count when they restart.
 - Releases are never deleted, at about 500 bytes each.
+
+## Detailed rules
+
+| Part | Rule |
+|---|---|
+| Orders | Limits are in the [register of the stops](causal-stops.md#detailed-rules), and follow its rules: each holds until a release names it, and no clock orders them. Gateways announce the lowest, and a site obeys the lesser of that and its own |
+| Flows | The center of a capped [offer](../docs/dispatch.md#offers) is the site's *flow*. Every lease scales the flows so that they sum to zero, so no site opposes a command by more than its flow |
+| Shares | Every second result splits the cap for each direction, in proportion to the energy that each site has yet to move. Sites with room in the band make up for the weaker direction |
+| Window | A site takes the least of its shares over about 13 s of results, and nothing if it has missed one. All offers that are still in use thus have one result in common, so shares grow only after the others have shrunk |
+| Writes | No write opposes the site's command by more than its share, whatever a takeover, a ramp, a probe or overdrive asks for. Under a lease without the gateway majority, the share is zero |
+| Slow inverters | A site uses only as much as its revert timer and its ramp give up within 8 s of a lease's end |
+
+A site under any cap does not balance while it is cut off, so it cannot miss a lower one. A limit is therefore `delivered` if every site has
+confirmed it, or if all sites have confirmed a standing cap together and the leases of the lost ones have run out, which takes 11 to 17 s. A gateway forgets
+the latter when it restarts. **Set a generous cap while all sites are up, and raise it instead of clearing it.** Otherwise one absent site keeps every limit `partial`.
+
+A limit that the command has not seen, as at a cut-off gateway, stays until the next `limit` names it. `--for` counts from the fleet time or from the client's clock, whichever is later. Sites leave 2% of their share to the error of a measured gain, and 5% to that of an unmeasured one.
+
+| Effect | Size |
+|---|---|
+| Balancing is slower | A cap of 2 MW moves 2 MWh an hour. The command's own power balances too, and counts against no cap |
+| A tiny cap is not used | Sites round their flows down to about a billionth of the fleet's capacity per hour: 16 W among 4,000 sites, and 256 W among 100,000. If all of those are unbalanced, they use about 60% of a cap of 10 MW, and none of 1 MW |
+| Balancing pauses | For about 13 s after a first cap, and after a loss of the gateway majority. So does a site that has missed an epoch |
+| A step toward zero has less [overdrive](../docs/inverters.md#overdrive) | A site that died during the pulse would hold it. Such steps take up to 0.15 s longer |
+| Nobody opposes the command to cancel a lost, slow or stuck battery's power, beyond its share | The fleet's error lasts until that power ends |
+| A lower cap binds within 3 s | Flows fall faster than the tolerance allows, so the fleet's power can be off for a second or two |
+| Some figures change their source or rate | Sustainable power is refreshed every 4 s instead of 2 s. With `diffuse`, leases use the gathered curve while the offers move |

@@ -49,3 +49,47 @@ One inverter seed, 12100057, raised the grid meter's alarm: a mismatch after a b
 | 821182, 822324, 822692 | A slow return to service on slow links | `restarted_sites_on_slow_links_return` |
 | 12001996, before a redraw | After a briefly ignored setpoint, a site delivered 1.7% too much until its ramp ended | `known_issue_ramp_hides_a_gain_error` |
 | 611002, `--large-fleets` | A lattice of 3,218 sites saves late after mass faults. The run also raised "Epochs do not finish" and had a wrong status row, which were not traced | `deep_mesh_of_thousands_saves` |
+
+## The exceptions to the promises, with their frequencies
+
+The campaigns are of several builds before release 0.4.0. The [known issues](../docs/known-issues.md) have the current figures.
+
+- A fault costs more than the lost sites' share in about 1 of 5 random fault runs on small fleets. The figures below count only the other rules.
+- Of 3,000 random fault runs on small fleets, 1.5% break a rule, and 0.6% by power that [leaves that range](../docs/dispatch.md#limits). Most of
+  those have bursts of loss, slow links or a battery that silently stops following.
+- On mobile links, reversals during a wave of restarts can miss the deadline, with a p99 response of 14 s at 1,000 simulated sites.
+  They also break `lost_share` and `survivors_follow`.
+- Mass faults can break `lost_share` and `no_early_takeover` under a constant command too.
+- With field inverters, [1 fault run in 8](../docs/inverters.md#limits) breaks a rule. Without faults, about 1 in 6 small fleets leaves
+  the tolerance again for up to 3 s under large reversals. After a commissioning at only 20% of the rating, 1 in 32 misses the deadline.
+- With zones, a new gateway majority that has at most half of the sites, or lacks one after a restart of all nodes, [delivers nothing](../docs/zones.md#what-it-costs) for up to 50 s, and a raised limit can
+  wait as long after a change of the initiator. Survivors whose envelopes are below their capacity share break `survivors_follow`.
+- Without commissioning, inverters with a dead time or a slow register can leave the tolerance while the fleet balances, and misstate status.
+- With most sites of a large fleet down and bursts of loss, power can be over 30 s late.
+- While one site's round trips exceed 0.5 s, the loss of other balancing sites can cause power well above the command for up to 8 s.
+- A site that starts behind a one-way delay of 50 to 250 ms times its ramps wrongly, which shows in a small fleet that balances.
+- The deadline can be missed by 3 s when a silently derated site restarts, or a large ramp-limited one crashes at full power.
+- Status gives only the rating of a crashed site whose inverter is still ramping down, and not its power.
+- About 1 in 900 fault runs has a wrong status row, and 1 to 2 in 100 with field inverters. A stuck battery with a slow register
+  counts as delivering for up to `max_age_s`. With field inverters on mobile links, the shortfall has been up to 0.6 MW too low 12 s after a fault.
+- [100,000 sites](../docs/scale.md) had wrong status rows, which omitted running sites.
+
+Not kept: a fleet for which that dispatcher needs about 50 s can be late, by about 10 s with ideal inverters.
+A site with a field inverter has stayed just outside the band for over two minutes without any fault.
+Under reversals of two thirds of their rating, fleets can be [two minutes late](../docs/inverters.md#limits). With round trips above 300 ms, a fleet
+does not balance at a command of zero. [Dispatch](../docs/dispatch.md#limits) gives the causes.
+
+Not kept: a gateway majority alone is not always enough to save. A gateway that has rebooted or has an old disk takes part only
+after it has heard from all others, or from a majority that commits without it. So with three, settlement stops while another one is down, until that one
+[returns or is waived](../docs/gateway-log.md#recovery). Two gateway disks that are emptied in succession need
+`fleet rebuild-log`. After a rebuild, an absent site [delays its neighbors' saves](../docs/gateway-log.md#recovery), and an entry site that vanished with the gateways delays all.
+After a reboot of all nodes, nothing is saved until more than half of the sites are back, nor while the gateways' and the sites' clocks
+[disagree](../docs/control-room.md#set-the-time).
+Prices must be published again if every gateway and every entry site loses its disk.
+At [100,000 sites](../docs/scale.md), 9 sites on one saturated host saved late. [Settlement](../docs/settlement.md#limits) has the other limits.
+
+Not kept: a meter that is reset while its site is down, or shortly before its disk is lost, [loses what no disk holds](../docs/settlement.md#limits).
+About 1 in 10,000 settlement fault runs, and 3 in 10,000 general ones, misstate some energy.
+If a site loses its disk and no neighbor returns its readings, energy that was not yet acknowledged can get another interval's price.
+That changed bills by up to 7% in short fault runs.
+The rules compare net energy with the battery models; only tests check the metered throughput.

@@ -131,3 +131,18 @@ missing offers before it rises.
 
 The simulator recomputes each adopted result from the tree of reports. It first identified a report by its check lane,
 and raised false alarms: a subtree that hangs on one link adds nothing to that lane.
+
+## Detailed rules
+
+An epoch's announcement accompanies every state that is sent to a peer which has not joined, unless that peer has been no child
+for 8 epochs of the term. It then gets the announcement on another link, and keeps the offer until it has. The announcement is never
+omitted from a request, under bursts of loss, or in an epoch that is a round trip late.
+
+| Event | Effect |
+|---|---|
+| A link goes down | It is reset in the epochs that lack the peer's offer or sum |
+| An epoch starts within 1.1 s | Its reset carries the announcement, so that a peer that still receives stops at its takeover |
+| It stays down for 1.1 s, or the peer restarts | It is also reset in the epochs that lack an acknowledgement |
+| A link has lost 4 datagrams in a row, or worked one way only | For 60 s, the node has its offers acknowledged and polls its children |
+| A node loses its parent and has no lower neighbor | It rises, and from the second rise tells every neighbor. It reports nothing while a child is not above it |
+| One counted link remains, although another is up | The node withdraws from the epoch, because that peer would learn its input |

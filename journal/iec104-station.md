@@ -33,3 +33,14 @@ Only the last was built. No other Rust library was evaluated.
   request. It seems to miss a reply that precedes its wait. With replies that need no gateway delayed by
   1 ms, none of 1,500 failed. Executions are not delayed.
 - A master can stop the fleet but not release it, because a stop must outrank every client.
+
+## Detailed rules
+
+A setpoint is refused if another connection has executed a newer one. It is newer if it acknowledges a frame from after the
+other's arrival. Otherwise time tags give the order. Without them, a
+setpoint is older if its N(R) does not acknowledge a frame that was sent over 1 s before the other setpoint arrived.
+
+Against a stop's release or another station, a setpoint counts from its arrival. If its N(R) omits a frame that is over 1 s old, it counts from
+its tag if that is current or fits the N(R), and otherwise from the newest acknowledged frame. A master must therefore process the frames that it receives.
+
+A clock synchronization does not move the master's clock by the time for which it was stalled.

@@ -133,3 +133,131 @@ A wider scale factor in the battery simulator would only have hidden the case. S
 
 A register that refreshes every 3 s needs 14 s to tell a small derate from a gain change, and up to 19 s to show the
 end of a fault. Each decision needs two samples, and a trial needs a settling time between them.
+
+## Detailed rules and figures
+
+`site commission` ([usage](../docs/site-owner.md)) writes steps of doubling size in both directions, up to the test power:
+20% by default. With `--test-power-kw` at the rating it also finds limits that the device does not report, which the
+site otherwise learns at their first contact. A fast inverter with a slow power register then repeats up to 130 small steps, to resolve its lag. It keeps the limits that it finds by the site's `--key` or `--data`, and
+skips a direction within 3 points of a charge limit. It takes from a minute to about ten minutes, with no output during the steps, and ends by writing 0 W.
+
+| Check | Passes if |
+|---|---|
+| precondition | The inverter operates. At 0 W it reads within 2%, with at most 1% of noise. The test power is at least 20 steps of the power register. |
+| sign | The power moves with the setpoint at every step. If the energy registers move against it, the test power is held until the charge level confirms the power, for 90 s to 19 minutes. |
+| scaling | The gain is from 0.9 to 1.1. A reading above three times the largest setpoint so far ends the test at once. |
+| response | The delay is at most 5 s and the settling time at most 20 s, apart from a ramp limit. The power register must refresh at least every 4 s. |
+| revert timer | The power falls by itself within 2 s of the timeout. Four to 36 trials at different phases measure the error, if the power register refreshes within 1.5 s and the timeout is at most 10 s. An error below the refresh period can be missed, above all if the register refreshes in step with the timer. |
+| meter | Each energy register advances by the integral of the power, within 10%, one step and the sampling error. Those of a reversed meter are exchanged. |
+
+The profile holds gain, offset, noise, refresh period, delay, settling time, ramp limit, hidden limits, any overshoot, the
+[timer's error](../docs/devices.md#the-revert-timer), the [pause between requests](../docs/devices.md#requests), and the lag if one of first or second order fits every part of the response. The delay is the time by which the power trails a ramp. Behind a register that refreshes
+every 1 to 3 s, its standard error is about 1% of that period, or half of that after a test up to the rating. Commission again after a change of firmware or settings.
+
+Without a profile a site learns gain, offset, noise and timing from its steps and ramps. Six real sites correct a gain
+error of 3% in about 1.5 s, or in up to 10 s if one of them reaches its rating first. Such a site has no overdrive, and
+counts as fast unless its device takes writes slowly.
+
+The site writes `(assignment - offset) / gain`, within the ratings, the device's reported limits and the owner's.
+A reading that any recent write explains is never a fault, however late that write arrived, and refines the gain and
+the offset. So does one within the uncertainty of those estimates. Any other that is off by more than the margin
+(6 times the noise, at least 0.02%) needs a second one to confirm it. Then:
+
+| Reading | Reaction |
+|---|---|
+| Off by up to 15% of the setpoint or 1.5% of the rating | The site writes more. Only if that yields no more is it a limit. |
+| Further short | The site offers the reading as its limit, and presumes the same share in the other direction. |
+| 0 W, or beyond the setpoint | The site offers that one power, and writes small probes around 0 W. A battery with a precise meter also gets one after a reported fault. |
+| At the rating, with an uncertain gain | The site writes 0.5% less at a time, until a reading shows the gain. |
+| Beyond a learned limit | The limit is lifted. A site that is assigned its limit writes two margins more to find out, and at times 3% if a deadband could hide that. |
+| Constant for 5 s, above 2% and twice the setpoint, while neither the energy registers nor the charge level move by half of it, allowing for their steps and refresh periods | The meter is frozen. The site has no reading until the value changes. |
+| Constant for 5 s near the setpoint, while the energy registers and the charge level both stand still for longer than their steps and refresh periods allow | The same. With a level in whole points, that takes up to three points of the power. |
+| Unchanged since the device reported a fault other than local control | It counts as 0 W, but not as idle, until the energy registers or the charge level confirm it. |
+
+A battery that is drained, faulted or under local control offers its metered power if that is above 1%, so the other sites cover for it.
+One that is not idle when it becomes available enters service only once its power has responded to 0 W.
+
+Learned limits and the latch outlast a restart, in `learned-limits.json`.
+
+| Seconds until the site's offer and power are right | Ideal | Fast | Standard | Ramp-limited | Slow |
+|---|---|---|---|---|---|
+| Derate from 50% to 20% | 1.0 | 1.3 | 2.4 | 3.7 | 5.8 |
+| Derate from 50% to 47% | 1.6 | 2.1 | 7.3 | 2.5 | 14 |
+| Gain 3% below the profile, after a step to 50% | 1.5 | 1.8 | 6.3 | 9.3 | 9.5 |
+| End of an ignored or overridden setpoint | 0.6 | 2.0 | 5.2 | 6.2 | 19 |
+
+These are single runs of `cargo test -p nexbridge-dispatch --lib device -- --nocapture`. The fleet needs about 2 s
+more to cover for a new limit, so the slow class can miss the 10 s deadline.
+
+| Cause | State | Rule |
+|---|---|---|
+| `level_moves_against_power` | latched at 0 W | The charge level moved against the power for two points in a row, and still did 95 s after the power had last reversed. It has never followed the power with this meter and these signs. Reverse both sign options, then run `site clear-latch`. With DC-coupled solar power, start the site with `--dc-source`, unless the device has SunSpec model 160: then only a level that falls during a charge latches. Otherwise the latch ends by itself if the level rises by two points at 0 W. |
+
+| Condition | Pulse |
+|---|---|
+| The site hears setpoints later than its neighbors | Shorter by that delay, with an excess of up to 50%. It needs a precise timer and a meter that shows no overshoot. |
+| It hears them earlier | Longer by that time, with at least 10%, so the fleet's mean excess stays near 25%. |
+| The device takes writes slowly, or the site's timer is late on average | At least two write times or four latenesses long. Below an excess of 3% there is none. |
+| The pulse ends early or late, as on a busy host | Up to two smaller ones remove the error. Each takes another write. |
+| The readings at the end of two pulses in a row contradict the lag | The site corrects the lag. Only a current power register can lengthen it. |
+
+Reports give the overshoot beside the response time.
+
+An inverter with a second-order lag gets an excess of up to 25% for about one lag, and then a braking write for as long.
+Any other inverter that overshoots gets the opposite: the first write withholds the measured overshoot, and a second one adds
+it at the time of the peak.
+
+A site that needs more than 0.25 s for a small command leaves such commands to the fast sites, until they have
+drifted half a point from the mean or it is about to need balancing itself. After a long command in one direction,
+the fleet therefore responds at the speed of its slow sites. A slow site writes balancing ramps early by its delay.
+A ramp-limited one offers only what it can reach by the time that the offer applies, about 3 s, so the available power
+in status is lower than its rating. It ramps at its full rate, and sites with headroom cover the rest.
+
+Half of a device's write interval counts as delay, whether its file sets the interval or its replies are slow. A site
+changes its offers only so fast that this delay misplaces 4% of its rating, or 0.5% once it is within the band. On links
+above 300 ms a site takes over a share 0.25 s after another has given it up, so that the fleet is short, not over.
+
+Simulated from an unbalanced start with `scenario generate --inverters POPULATION` and `--pattern reversal`, or with ten minutes
+of RegD. The sites are commissioned up to their ratings. The targets are for the p99 of reversals, for which a run's longest stands in.
+
+| Fleet | Runs × reversals | Reversals, p50 (s) | Longest of a run, median / worst (s) | Target (s) | RegD, worst p99 of 4 runs (s) |
+|---|---|---|---|---|---|
+| 6 mixed sites | 200 × 15 | 0.16 | 0.33 / 1.48 | 3.5 | 0.14 |
+| 50 mixed sites | 64 × 15 | 0.28 | 0.66 / 1.39 | 3 | 0.23 |
+| One model, fast | 24 × 8 | 0.37 | 0.38 / 0.49 | 0.8 | 0.25 |
+| standard | 64 × 4 | 1.50 | 1.58 / 1.89 | 3 | 1.00 |
+| ramp-limited | 24 × 8 | 1.21 | 1.40 / 1.55 | 2 | 0.31 |
+| slow | 64 × 4 | 2.50 | 2.56 / 3.42 | 5 | 1.99, with a setpoint every 2 s |
+
+Fleets of one model have 200 sites for reversals and 50 for RegD. P1 held in all 440 runs with reversals, and in 415 of them without
+the tolerance for balancing. One fleet of 6 balanced late.
+
+| 4,000 real processes, mixed, with balancing and settlement | Runs | Setpoints | p50 (s) | Longest (s) | Target for the p99 (s) |
+|---|---|---|---|---|---|
+| Reversals, 3 and 2.5 s apart | 2 | 101 | 0.49, 0.49 | 0.52, 0.64 | 2.5 |
+| RegD | 1 | 52 | 0.18 | 0.40 | 1.5 |
+
+P1 and P3 held in every run, and no site logged that its battery left service. The runs end before P2's deadline.
+
+- The response times need commissioning up to the rating. After the default test of 20%, a site finds a hidden limit only when balancing
+  reaches it: in 32 fleets of 50 sites, the median of the longest response was then 7.2 s, one missed the deadline and three had a wrong status.
+  Even without hidden limits, 1 of those 32 and 2 of 16 standard fleets missed their target of 3 s, by up to 1.7 s.
+- Of 1,000 seeds of `scenario simulate --random-faults --inverters`, 125 break a rule: 51 miss the dispatch deadline, 61 swing
+  beyond the range of their commands on a degraded mesh, 12 have a wrong status, and 3 an island that is not idle.
+  Two thirds of these [are due to ramp limits](fault-campaign-classes.md).
+- A ramp-limited inverter takes up to 10 s to stop after its site is lost. The others follow that ramp, exactly for one site and by capacity for
+  several, so opposite flows among them leave an error. Status gives only its rating, as uncontrolled power. The rule also grants no new deadline to a setpoint that arrives
+  during a long ramp.
+- Under reversals of 12 MW, 5 of 32 mixed fleets of 20 sites left the tolerance again after the deadline, for up to 3 s, and 9 balanced late.
+  The fast sites' offers then move a slow site's assignment sooner than it can follow.
+- Under a constant command, about 1 in 8 ramp-limited fleets balances late.
+- The central dispatcher of the balance deadline has no ramp limits. Under reversals of half their rating, ramp-limited
+  fleets balance 17 to 43 s after ideal ones, and one of 12 was 16 s late. Under reversals of two thirds, two of six mixed
+  fleets were about two minutes late, and two of six ideal ones were late too.
+- A site with a hidden limit near 10% can reach the band 40 s late, although it runs at that limit throughout.
+- Six sites with replies of 0.3 s can be just over 1% off for a moment at each write while they balance.
+- A fleet of the slow class cannot follow a setpoint every 2 s, and can stay out of tolerance for 14 s.
+- Sites with a slow register or a ramp limit need commissioning, best up to the rating. Without it, the fleet can leave the tolerance
+  while balancing begins, and status can misstate the power during a step or a taper.
+- A site that stays at its rating keeps the gain error of the default commissioning, which is up to 0.2% of the rating.
+- A site that runs at its rating can take noise for a hidden limit near 99%, as 1 of 12,000 did.

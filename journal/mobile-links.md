@@ -108,3 +108,23 @@ It raises the traffic of a calm fleet of 500 sites from 7.1 to 8.3 kB/s.
 - Under flapping links, about 1.4% of the sites withdraw from every epoch. A mask that such a site shares with the initiator would keep it counted.
 - Mobile links cost 8.3 kB/s per site, against a cap of 5. Copies are about 3.5 kB/s of that.
 - On reference links, an overdue epoch could waive the least link timeout of the next one, which might save 0.35 s after a crash. It is not measured.
+
+## Detailed rules
+
+Send times and acknowledgements give the round trip, and bound each datagram's transit time.
+
+A link has one retransmission timer and no heartbeats. A frame that is unanswered after the *reply timeout* (the round trip plus four deviations, at most 1 s) is repeated as a request, and again a third of that time later. Three more requests follow at that spacing, with no frame but a setpoint. After five unacknowledged requests and, unless an announcement suspects a loss, at least 350 ms plus its [tolerated stall](../docs/protocol.md#slow-hosts), the link is down: only epoch frames cross it, and it is probed at least every 300 ms or reply timeout.
+
+On a link whose least round trip exceeds 120 ms, each new state of a gather is sent again after 40 ms, with the announcement only if the peer was a child in one of its last two epochs. Requests are 40 ms apart there too, or an eighth of
+the reply timeout if that is longer. If the peer has just been heard, the first one waits for its reply.
+
+A *series of losses* starts with a lease whose site count is below the previous one by 8 and by 0.5% or more. It lasts 5 s from the newest such lease, or from a later announcement that suspects a loss. Meanwhile, links
+above 120 ms carry every announcement. If an offer is unanswered there 80 ms after its reply timeout and two other links have theirs, the node resets the link in that epoch without waiting for it to go down.
+
+A link is *congested* once its round trips have exceeded its least one by 1 s for over 50 ms, and until they are within 300 ms of it. It then:
+
+- repeats a frame only after 1.5 of those round trips, and keeps one segment per stream in flight;
+- carries announcements between sites only in requests, and to a peer that was a child in one of its last two epochs;
+- is probed at most twice per round trip while it is down, and only requests are answered.
+
+A stream's window shrinks once the stream delays the link by 25 ms or half of its round trip.

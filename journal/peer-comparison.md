@@ -98,3 +98,116 @@ The mesh's median is below the first row, and its tail is not. It loses to the s
 
 With kills (`4b51740`), the dispatcher was in tolerance within 2.8 s after 10% of the sites were killed, and within 3.8 s after a
 broker was killed for 1 s. Only these maxima were kept, not the single runs.
+
+## The tools and all their runs
+
+All figures are for 4,000 sites, round trips of 40 ms with 10 ms jitter, and 2% loss each way unless
+stated. Response times are for reversals between ±180 MW, sampled every 10 ms. Without
+[overdrive](../docs/inverters.md), the inverters alone need 0.265 s for such a reversal.
+
+| Design | p50 (s) | p99 (s) |
+|---|---|---|
+| Central dispatcher over Mosquitto, tuned, with overdrive | **0.20** | **0.23** |
+| The same without overdrive | 0.31 | 0.31 |
+| [Nexbridge](../docs/performance.md) | 0.22 to 0.23 | 0.30 to 0.33 |
+| Central dispatcher with default TCP timers and one broker | 0.41 | 0.45 to 0.61 |
+| Textbook push-sum, one exchange per second | 5.4 | 6.0 |
+
+It needs root, `mosquitto`, `iproute2` and `/dev/net/tun`. The brokers and the dispatcher run in one
+private network namespace and the sites in another. A relay between two TUN devices delays and drops
+IP packets, so each site's connection uses the kernel's real TCP loss recovery.
+
+Each site publishes its offer curve once a second. The dispatcher broadcasts each setpoint with the
+summed curve, at QoS 0 with `TCP_NODELAY`, and the sites apply it with the product's controller.
+
+| Option | Effect |
+|---|---|
+| `--broker-count N` | Divides the sites among N Mosquitto processes, each of which has one thread. |
+| `--min-rto-ms MS` | Replaces TCP's minimum retransmission timeout of 200 ms, and disables delayed acknowledgements and exponential backoff. Both ends need it. |
+| `--copy-count N` | Publishes each setpoint N times, so that TCP detects a loss without a timeout. |
+| `--overdrive` | Overdrives each inverter as a site does. Its row above is from 4 runs of 24 setpoints on 8 cores. |
+| `--qos 1`, `--per-site-topics` | Acknowledged delivery, and one message per site. Neither is faster. |
+
+Mosquitto 2.0.11 on an otherwise idle 32-core virtual machine. Ranges are over 3 runs of 24 setpoints,
+so each p99 is its run's maximum. These runs had 8 s of warm-up instead of the tool's 25 s, which may
+overstate the maxima with default timers.
+
+| Loss | Configuration | p50 (s) | p99 (s) |
+|---|---|---|---|
+| 0% | One broker | 0.33 to 0.34 | 0.34 to 0.35 |
+| 0% | 4 brokers, 10 ms minimum timeout | 0.30 | 0.31 |
+| 2% | One broker | 0.41 | 0.45 to 0.61 |
+| 2% | 2 copies | 0.35 to 0.36 | 0.37 to 1.09 |
+| 2% | 10 ms minimum timeout | 0.34 | 0.34 to 0.35 |
+| 2% | 4 brokers, 2 copies | 0.31 | 0.34 to 0.41 |
+| 2% | 4 brokers, 10 ms minimum timeout | 0.31 | **0.31** |
+
+The next rows are from a heavily loaded machine, where the relay delivered some packets
+more than 5 ms late (9% in the first row). The tool prints that share for every run.
+
+| Loss | Configuration | Setpoints | p50 (s) | p99 (s) |
+|---|---|---|---|---|
+| 2% | 4 brokers, 10 ms minimum timeout | 311 | 0.32 | 0.34 |
+| 10% | 4 brokers, 10 ms minimum timeout | 3 × 31 | 0.34 | 0.36 to 0.37 |
+| 10% | One broker, default timers | 3 × 31 | 1.02 to 1.09 | over 2 |
+
+### Where each wins
+
+| | Central dispatcher | Nexbridge |
+|---|---|---|
+| Response time | Less when tuned | A lower median than an untuned dispatcher's under loss |
+| Traffic sent per site | 0.17 kB/s | 2.5 to 2.7 kB/s |
+| Charge levels | The dispatcher and the brokers receive every site's | Masked |
+| Links | Every site needs a route to the brokers | Neighbors only |
+| 10% of the sites killed | Recovers within 2.8 s | Recovers within [2.1 s](one-machine-runs.md#recovery) |
+| Failure of the center | Recovers within 3.8 s after a broker is killed for 1 s. A longer outage needs a standby | A minority of the gateways may fail |
+
+The comparison favors the dispatcher. It has no TLS, signatures, Modbus, settlement or delay to its
+brokers, its sites are tasks of one process, and it omits its periodic command within 0.3 s of a
+setpoint. Its only faults are kills of sites and brokers, and it does not support loss bursts.
+
+### Textbook push-sum
+
+```sh
+target/release/nexbridge scenario generate slow --duration 1515 --spacing 15.03 --pattern reversal
+target/release/examples/push_sum slow
+```
+
+This is running-sum push-sum on virtual time, with capacity as the weight. Each change of the setpoint
+is injected as mass, and each site delivers its capacity times its ratio, within its limits. It neither
+masks nor balances. There are 101 setpoints.
+
+| Option | p50 (s) | p99 (s) |
+|---|---|---|
+| None: 1 s rounds, injection at 48 sites | 5.39 | 6.04 |
+| `--entry-site-count 3` | 7.41 | 8.01 |
+| `--entry-site-count 1` | 9.81 | 11.00 |
+| `--round-ms 200` | 1.12 | 1.31 |
+| `--round-ms 50`, which is 120 datagrams per site and second | 0.39 | 0.42 |
+
+### Gather and diffuse
+
+```sh
+lab/peers/compare-finishes 4000 1    # site count and seed
+```
+
+The script simulates the product with each value of [`finish`](../docs/protocol.md#settings), under a constant
+180 MW and several faults. [The protocol](../docs/protocol.md#ratio-consensus) describes both, and
+[the journal](diffuse-through-crashes.md) has the figures.
+
+The script also runs `examples/convergence`, an unmasked model of mixing on the largest component that
+remains. It counts the exchanges until every site's estimate of a total is within 1%, in 5 runs per
+seed. Gather needs 2 exchanges on any mesh.
+
+| Mesh | Uniform shares | Non-backtracking |
+|---|---|---|
+| Random | 32 to 37 | 14 to 17 |
+| 10% killed | 38 to 45 | 15 to 17 |
+| 50% cut off | 127 to 449 | 38 to 107 |
+| 67% cut off | 717 to 1,374 | 145 to 240 |
+| Two regions, 8 bridges | 4,920 to 5,239 | 3,064 to 3,233 |
+
+### Tests
+
+`cargo test -p nexbridge-peers` needs neither root nor Mosquitto. With both, `-- --ignored` runs the
+central dispatcher over lossy TCP.

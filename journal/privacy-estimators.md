@@ -173,3 +173,43 @@ A restarted site distrusts a reading of 0%, and stayed out of service until a le
 
 The weightless capacity moves to the remainder lane. That lane wraps if over 2 GWh of empty batteries start together, which misstates the capacity in
 service until they have a lease.
+
+## The experiments in detail
+
+| `--observer` | Experiment | Control, which the estimators must break |
+|---|---|---|
+| `link` | 84 [simulated](../docs/simulator.md) fleets of 8 to 16 sites at 20 to 80%, with restarts and link resets. Estimators read sizes and times, a gather's reports, the shares of the mean or of `diffuse`, and settlement's clearings. They are fitted on other fleets than they are scored on | The observers are handed what the masks hide |
+| `member` | Sites 5 to 30 points from the mean join 1,000 balanced ones for 16 s, one at a time, and then crash | The held power that the leases state is made proportional to the distance, and the status's stored energy has the distance that the site hides. With `--cap`, the demand has the energy that the site hides |
+| `zones` | Fleets with 68 zones of 15 sites balance for 70 s | A sum of a zone's stored energy, and zones of one site |
+| `hostile` | A neighbor starts epochs that only its target admits, with and without a gateway | The link is the target's last |
+
+Each writes `report.json`; `link` also plots `errors.svg`. The exit code is 1 if a bound is broken or a control is not. The member's 5 points are a goal, and do not affect it.
+
+`privacy audit --observer member --sites 1000`, on sites that have just joined and are 10 to 30 points from the mean:
+
+| Any member, from | All sites | Smallest fifth | Largest fifth |
+|---|---|---|---|
+| No totals | 20.8 | 21.2 | 20.5 |
+| Stored energy, which gives only the side | 6.4 | 6.7 | 6.2 |
+| Sustainable power | 6.3 | 6.6 | 6.2 |
+| All totals together | 6.3 | 6.7 | 6.2 |
+
+The goal is 5 points. The error shrinks as a site travels, since fewer distances remain possible; that is not measured.
+
+Every member and every reader of status gets the powers of the [reported zones](../docs/zones.md#what-is-reported). `privacy audit --observer zones --sites 680`, on fleets of
+1,020 sites in zones of the smallest reported size. The estimator has three samples of a zone's power, and of its parent's minus its siblings':
+
+| Sites | Baseline | With the zones' powers | Control |
+|---|---|---|---|
+| One known site per zone is 10 to 30 points from the mean. The baseline knows its side | 6.0 | 6.1 | 0.1 |
+| All are at 20 to 80%. The baseline knows nothing | 18.0 | 17.6 | 7.2 |
+
+- The masks of ratio consensus and of settlement are bounded, so each further colluding neighbor learns more. The audit covers a single neighbor. Mass that a site takes back from a failed link shows that neighbor no more than if the link had been down. One that is the only way out of a group of sites learns the group's sum.
+- The offset derives from a site's first key. `privacy.json` in the data directory and in backups, and `17.privacy.json` beside a later key, carry it on: keep both private. A site that loses its key and both files draws a new offset. The totals show the difference, and its error falls to 0.37 points (computed).
+- Status rounds the sustainable power to steps of one site's share and at most 4%, or of 6% among fewer than 12 sites. Near a mean of 50%, all its figures together, with the stored energy, leave 5 points of error on an average site that joins or leaves among 8 or more (computed). They leave less in a smaller fleet, for a larger site, near empty or full, or for a reader who times the steps under a command. Fewer than 16 sites above 1.5C [break this bound](../docs/known-issues.md).
+- Status [rounds the stored energy](../docs/schedule.md#stored-energy) at thresholds that only members can know, and that change when a site joins or leaves. A reader who times its steps has at least 5 points of error on an average site that leaves, from this figure, among 3 sites or more (computed). The thresholds also change at a stop or a restart, and a reader who follows the energy exactly through many of those can average them out.
+- A site with over four times the mean capacity adds less noise to the sustainable power, so that the figure stays deliverable. The audit covers no such site.
+- A site at a level known by other means, such as 0 or 100%, can reveal its offset for good.
+- A wiretap sees when a battery leaves service, to 10 s. For one that ignores its setpoint, that time depends on its level.
+- Datagram times are compared in the simulator only. `cargo run --release -p nexbridge-privacy --example compare_capture -- SCENARIO run/capture.pcap` compares its traffic with that of `scenario run --capture`.
+- [Integrity](../docs/integrity.md) covers members that lie about their own inputs.

@@ -65,3 +65,24 @@ Each of these has two explanations that give the same readings, so a rule can on
 | 811331, general campaign | A register of an 80 MW site is reduced modulo 65,536 Wh in the second in which the site is down. A reset fits too | 17 kWh too much charge |
 | 881279, settlement campaign | An idle meter is reset at 63 Wh, reads zero for 19 s, and then 68 Wh. A meter that had no value fits too | 63 Wh not billed |
 | Independent check, seed 1 | Probably the energy between the last reading and a reset of a running site's meter | 27 Wh not billed |
+
+## Detailed rules
+
+| When | What is sent |
+|---|---|
+| With an interval's header, or 0.5 s after its end | The readings that each neighbor lacks, up to 576. A neighbor whose link is down gets them when it returns, and each writes them after a delay of its own, from 0.5 to 2.5 s |
+| With each receipt | Its [checkpoint](../docs/settlement.md#key-shares) |
+| Every 10 s | The open reading, to one neighbor in rotation |
+| After either end of a link restarts | The neighbor's replicas back to it, and then all unacknowledged readings |
+
+A site that starts without the gateways' time stores its registers every 10 s with its own clock's time. The next process
+orders that sample among the others by its age.
+
+A starting site waits up to 2 s for its ledger and the replicas, and merges them. It moves power meanwhile. What arrives later
+corrects the intervals that are not filed yet. One neighbor's replicas suffice. A site whose disk is empty or old, and that lacks the readings
+of an ended interval waits for 15 s after its connection for a neighbor that has them. A neighbor can withhold them, but can neither read nor change them.
+
+Without them, the site can prove no more than the authority, which can enroll any key under its id. So it gets back only what keeps
+its bill exact: its unacknowledged readings, and a *checkpoint* with the registers and the sums of its newest receipt. The key of those
+replicas is split among its neighboring sites, if it has at least two. It needs every share, and files nothing until each neighbor has
+answered or has left its manifest; its log names them. Fewer than all shares reveal nothing, and all of them open no receipt.

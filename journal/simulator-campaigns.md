@@ -176,3 +176,60 @@ The two runs differ from 0.11 s on, long before the fault. That was not bisected
 At `7a9272a`, 35 of the seeds 3100000 to 3102999 fail: 17 swing, 8 miss the tolerance, 7 balance late, 6 have a wrong status row, and 3101078 states
 1.4 kWh too much charge up to an interval. Some break two rules. None was diagnosed. No site was named or suspended. The status rate is
 four times that of the 4,470 seeds in [status-metered-power.md](status-metered-power.md), so the rewrite has not clearly lowered it, although its rule is stricter.
+
+## The models and the draws in detail
+
+| Part | Model |
+|---|---|
+| Start-up | Processes start within 1 s of each other, 15 s before time 0, or earlier on slow links |
+| Clocks | Each process has its own monotonic origin (1 hour to 10 years) and rate (±50 ppm) |
+| `kill` | The restart gets new entropy and a new clock. Half of the kills are power losses, which also reboot the machine |
+| `pause` | The socket queues up to 256 datagrams, which the process reads when it resumes |
+| Disk | A ledger's writes take time, and a kill can cut them off |
+| Battery | The [battery simulator's](../docs/batteries.md) model, with SunSpec's resolution |
+| Operator | That of [a real run](../docs/running-scenarios.md#a-run). It also replays its last two setpoints to every restarted gateway |
+
+Computation takes no virtual time, and bandwidth is unlimited, so response and recovery times are those of
+unloaded hosts. Sockets, SQLite, Modbus and HTTP are not simulated, and stops and manifest updates only in a scenario with limits or a baseline and in the
+[command campaign](../docs/simulator.md#the-command-campaign).
+
+| Drawn | Values |
+|---|---|
+| Fleet | 5 to 24 sites, or 2,500 to 4,000 with `--large-fleets`, of which a few may never run. 1, 3 or 5 gateways, and any kind of mesh, sometimes with 40% of the links removed. Sometimes one site is full, empty, one-directional or 50 times larger |
+| Network | Up to 5% loss, also in bursts of up to 1 s; round trips of 4 to 300 ms; jitter, duplication and reordering |
+| Faults | In 110 s, four bursts of up to four overlapping actions, on one node up to all of them. An action may flap, or last into a later burst. Any sites may lose their disks, and one gateway of three or more |
+| With `--settlement` | Most faults strike during a clearing. Whole neighborhoods lose their disks, also inside partitions. Meters are reset, and the price changes in every interval. Only P3 and P4 are judged. The interval is 10 or 20 s; `--long-intervals` makes it 45 or 60 s, for the slower clearing that the default interval has. `--inlets` gives the fleets [inlets](../docs/settlement.md#inlets) |
+| With `--relinks`, also beside `--settlement` | Two to five revisions that each move up to 80 links, often next to a fault or a clearing. Fleets with bursts of loss get none |
+| With `--schedule` | No wrong clocks, and a [schedule](../docs/schedule.md) whose steps often meet a fault. The setpoints are offsets, and 3 fleets in 10 have none |
+| With `--limits` | Up to five [caps](../docs/limits.md) from 0 to half of the rating, often next to a fault. Most fleets start far from the band, and half have imperfect inverters |
+| With `--zones` | Up to six nested [zones](../docs/zones.md) with limits from 0 to twice their ratings, up to four changes by the operator, and often an outage that outlasts its sites' envelopes. Half of the fleets have imperfect inverters, a sixth `diffuse`, and some a cap |
+
+The command campaign:
+
+It runs the production client, admission, stop and baseline services and manifest updates. The second command lists the faults,
+commands and answers of seed `S`.
+
+| Drawn | Values |
+|---|---|
+| Fleet | 5 to 10 equal, balanced sites, and 1, 3 or 5 gateways |
+| Faults | Two bursts of 30 s with partitions, pauses, kills, lost disks and reboots. Rebooted machines have clocks that are wrong by 3 s to 57 years. Fewer than half of the sites lose their disks, and one gateway of three or more |
+| Commands | About 25 setpoints, stops, releases and hand-backs. Each has a client of its own, which may act as the IEC 104 station, and may have a wrong clock, a slow or failing connection, a removed key, or only some gateways. In half of the seeds, some setpoints are offsets, and about 7 schedules are imported |
+| Revisions | Operator keys are added and removed, and gateways rekeyed |
+
+The checker sees only what the clients sent and got back, and the batteries' power, in true time. A delivered command
+gets 5 s to take effect, and the fleet is *calm* from 15 s after the last fault. Wrong clocks excuse nothing.
+
+| Rule | Statement |
+|---|---|
+| `stop_holds` | Every battery idles from a delivered stop until a later release with a valid key. In a calm fleet, a stop that one gateway has stored suffices |
+| `release_ends_stops` | A calm fleet shows no stop that was refused, or that a delivered release has seen |
+| `expired_setpoint`, `refused_setpoint`, `superseded_setpoint` | No site delivers such a setpoint |
+| `removed_key` | No site delivers a setpoint that was given after a gateway majority and most sites had its key's removal |
+| `manual_control` | No site delivers a station's setpoint that was given after a delivered manual one, until a later hand-back |
+| `setpoint_followed` | A calm fleet without a stop delivers the newest setpoint within 1% after 10 s |
+| `ended_schedule` | No site delivers a schedule that was refused, or after a later one, a later stop or the removal of its key |
+| `overridden_offset` | No site delivers an offset that was given while a delivered plain setpoint still holds |
+| `schedule_followed` | A calm fleet that has the time delivers the newest schedule plus any offset, unless a plain setpoint overrides them |
+| `order_delivered` | A calm fleet delivers a stop, a release or a schedule that no other command meets |
+
+By default `batteries.csv` is thinned to about 10 million rows, and P2 is judged only in periods that contain two samples.

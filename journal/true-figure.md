@@ -71,3 +71,54 @@ The other was overloaded during a settlement, and broke `power_tolerance` and `m
 A run of a workload at 1,000 sites takes about 100 CPU seconds in a build without LTO. The profile is flat: in a campaign, curve arithmetic has 16%,
 the lease timing 6%, and the simulator's own code under 5%. So nothing in the simulator was changed. On 4 threads about a fifth of a shared run is spent at the
 barrier, which is why `scenario workload` gives each thread its own seed where it can.
+
+## How each rule is measured
+
+| Rule | Details |
+|---|---|
+| `power_tolerance` | Neither a repeated setpoint nor a later fault extends a deadline. A derate also counts as a fault when its limit first binds. Ramp limits need the least time in which any split reaches the sum. The report also gives the verdict without the allowances for a degraded mesh and for balancing field inverters |
+| `no_swing` | A superseded command leaves the range at its successor's deadline. On a mesh that is not degraded, the rule applies under a constant command with working ideal batteries |
+| `lost_share` | Sites count as lost from each start and end of their outage until that event's deadline, and so do those in `stalls.csv`. A site that is killed or paused within an island counts again, without a share of the command. The costs of groups with powers of the same sign add up. Between two rows of `batteries.csv`, a site is taken to step once, at the time that explains its energy. A faulty battery counts with its rating until the deadline of each event, and so do sites whose links lose over 5%. So does every lost site in a thinned trace, which therefore cannot pass |
+| `survivors_follow` | It is judged at the rows of `batteries.csv`. The survivors may leave to the lost sites what those deliver beyond their own share |
+| `no_early_takeover` | The magnitude of the power exceeds the command's by no more than the lost sites explain: by the end of their opposing power, a power beyond their share, a fall of the command, or a balancing ramp that they no longer mirror |
+| `calm_tolerance` | It applies from 10 s after a fault event. This rule and the three above do not apply on a degraded mesh, or until 10 s after such a loss at a gateway or half of the sites |
+| `islands_idle` | A link works unless an end is dead or paused, or one direction loses every datagram. Stopped sites must idle too |
+| `announced_steps`, `announced_recovery` | Every rule takes the sum of the layers as the command, with an announced change from 0.25 s before its time. Under the reference conditions, a step of the schedule is within the response's tolerance 0.05 s after its time, unless a fault or another change is near. The recovery is within its limit, and announced three quarters of its lead ahead unless a fault intervenes |
+| `circulation_cap` | The lesser of the summed discharge and charge power is within the cap, from when a status calls it delivered. Whatever status says, that holds after 3 s in a calm reference fleet, and after 25 s with a gateway majority plus the inverters' ramps. The rule allows for [what no cap bounds](../docs/limits.md#what-the-cap-does-not-bound), and counts a reversal as 10 s longer near a fault. After a cap that cuts flows, only P1's deadline judges the fleet's power, for 3 s in a calm reference fleet and for 10 s otherwise |
+| `zone_limits` | No zone's net power exceeds the manifest's limits, nor the operator's from the same times as a cap. It is judged every 10 ms in the simulator, and every second on real processes. It allows for [what no limit bounds](../docs/zones.md#what-a-limit-does-not-bound) |
+| `truthful_status` | Rows are at most 5 s apart. From 10 s after a fault, they are at most 10 s old, the unreachable capacity is exact, the shortfall uses the command at the measurement, and the power was true at some time since the stated age |
+| `only_liars_named` | The audit names or suspends no honest site, and cuts no link between two. For 60 s after a lie begins, power and status are not judged |
+| `balance_time` | The mean is weighted by capacity. Each membership change restarts the deadline, and a site with a battery fault is exempt. The central dispatcher is a max-flow bound that knows every future command |
+| `stay_in_band` | Before its deadline, a fleet that has touched the band may exceed it by 0.05 points |
+| `no_circulation` | Throughput over any 5 minutes is at most 1.02 times the command's, plus the least tolerance |
+| `saved_in_time` | The time does not count while too few restarted gateways have heard from all others |
+| `matching_copies`, `saved_records_never_change` | They cover every copy that was ever saved, also on a lost disk |
+| `metered_energy` | Cumulative energy, without approved adjustments, equals the model's within 2 Wh plus 1.5 s of the site's power, plus what a meter reset destroyed since the last reading on a surviving disk. It includes the standby energy from the opening receipt to time 0. Without `openings.csv`, that may be any part of the net energy until time 0. An interval's end in a fault of the registers counts only if the battery was silent, and the statements reach its return |
+| `fair_share` | Without faults, the share index is within 1% of the fleet's energy, plus 1.5 s of its power per setpoint and boundary |
+| `neighbor_counterparties` | It does not apply under bursts of loss, on links slower than mobile ones, or to intervals below 10 s. A clearing counts as free of faults if none strikes until 10 s after the interval's end, or up to 17 s for intervals above 30 s |
+| `records_survive_disk_loss` | A site has its saved records again once it has been connected for 30 s |
+| `complete_traces`, `no_unexpected_exit` | The traces cover the whole scenario, and no process exits without an injected fault |
+
+A period out of tolerance belongs to a recovery if it begins within 3 s, or within 10 s and before the next
+fault or setpoint change. One that begins with a setpoint change must also be 25% longer than any without a fault.
+
+The settling time is in proportion on links between the reference and mobile ones. The worst error is a share of at least 100 times the least tolerance.
+
+| File | Content |
+|---|---|
+| `report.json`, `report.html` | Verdicts, the first five violations of each rule, and the figures. The page adds plots and needs no network |
+| `power.csv` | The battery models' summed power, every 10 ms |
+| `gross_power.csv` | On one host, the sum of their powers' magnitudes at the same times |
+| `zone_power.csv`, `zone_deliveries.csv` | Only from the simulator: the extremes of each zone's power in every 100 ms, and when a gateway first called a limit delivered |
+| `batteries.csv` | Each model's power, charge and net energy, every second. The checkers hold it in memory, so thin it in long runs with `--trace-interval` |
+| `offsets.csv` | Each site's secret charge offset |
+| `openings.csv` | Only from the simulator: the range of each model's net energy until its site stored an opening receipt |
+| `recovery.csv` | `time_s,announced_s,power_w`: each value of the charge recovery, and when the status first showed it |
+| `setpoints.csv`, `limits.csv`, `zone_limits.csv`, `faults.csv`, `gateway_links.csv` | The input with its real times, and the gateways' entry sites |
+| `stalls.csv` | Only from real processes: the periods in which a sleeping thread of the runner woke at least 50 ms late, as pauses of that host's sites |
+| `status.jsonl`, `exclusions.csv` | A gateway's status once a second, and the sites and links that the audit has cut off |
+| `records.csv` | Each site's copy of each record, `saved` or `pending`. Positive amounts pay `site_a`, and `site_b` may be `pool` |
+| `saves.csv` | Every copy that any disk held, and when it was saved |
+| `statements.csv`, `headers.csv` | Each site's position after all adjustments, and the public terms, per interval |
+| `adjustments.csv` | What each adjustment has changed in each interval, and where it was filed |
+| `resources.csv`, `run.json` | CPU, memory and traffic per site, and the run's counters |

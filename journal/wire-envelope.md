@@ -46,3 +46,9 @@ frame's length replaced their own. A sum in memory grew from 152 to 264 bytes.
 
 I expected the larger frames to be packed differently, which would redraw the simulator's losses and move its pinned seeds. Every pinned seed kept its
 verdict, and the rates of datagrams above are equal for every kind of frame.
+
+## Detailed rules of handshakes and sealed messages
+
+Either end may initiate; if both do, the lower id's handshake completes. The responder switches keys at the first data datagram, and until then answers any other initiation with a *challenge*, which has an 8-byte nonce in place of the Noise message. Only an initiation that echoes the nonce replaces the pending one, so a replay costs a handshake one round trip and at most one retry. Keys are replaced after one to two hours. A new incarnation starts a new *session*, which resets the replay window and the streams. If an earlier incarnation of the peer returns, the node draws a new one itself, so that both ends reset. A node sends to the source of the newest authenticated datagram.
+
+A node whose manifest lacks a neighbor or its current key gets no link with it, and so needs the manifest updates first. They travel in single `Noise_X_25519_ChaChaPoly_SHA256` messages, which are encrypted to the recipient's link key. Every 2 s, a node with updates offers its revision to each neighbor whose link is down: at the manifest's address, or else at the source of that neighbor's failed handshakes. The recipient requests one chunk at a time, and verifies the authority's signature of each update. A site that has had no result with the gateway majority for 5 s also polls each gateway, which answers with such an offer. A site answers only its neighbors' current keys, and a gateway those of all members. A node opens at most 100 messages a second. `crates/fleet/src/update/sealed_transfer.rs` defines the messages.

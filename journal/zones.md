@@ -82,3 +82,39 @@ With one rule for all sites, a lease without the majority is zero everywhere, an
 - `limit ZONE --clear` accepts an unknown zone, and `limit ZONE` does not say when the manifest's limit is lower.
 - `site status` shows neither the zone nor the envelope. Status blames the zones for a shortfall also when a limited zone's sites are merely out of service.
 - The checker does not excuse the wait after a restart of all nodes.
+
+## Detailed rules
+
+| Part | Rule |
+|---|---|
+| Envelopes | Each zone passes the lesser of its limit and what its own sites and its children can pass, and scales all of those alike. A site's *envelope* is its rating times the factors of its zones. Together they reach the most that the tree allows |
+| Offers and writes | A site clips its offer curve to the envelope, so the clearing gives the rest to the others. It clips every write too, whatever a ramp, a hold, a probe or overdrive asks for |
+| Plans | The initiating gateway signs a *plan*: the factors of each zone, and the excluded sites. Nodes flood its difference from the previous one. A site uses it only with the manifest revision for which it was made |
+| Voiding | About 2 s later, the announcements require that plan. A site that lacks it then delivers nothing, and a cut-off one stops with its lease |
+| Growth | Every gateway tracks the most that each site may still deliver. A plan raises an envelope only if all zones above it have room beside those bounds, so the others have shrunk first |
+| Gaps | A gateway that has missed rounds permits no envelope until another gateway has named the plan in force, or it has issued one. It takes the newest plan from the sites, and returns to the envelopes of the whole fleet. Envelopes rise above those only with most of the sites, so most sites know of it |
+
+| State | Meaning |
+|---|---|
+| `pending` | The earlier envelopes may still be in use |
+| `delivered` | It binds at every site, reachable or not. That takes about 6 s plus the longest *stop time* in the zone: a site's revert timeout and its ramp from full power, or 40 s if the gateway has never heard that |
+| `partial` | The same, but the gateway has not seen a site since its zone was defined or the gateway has started. If that site has been cut off since before the fleet's first zone, it still balances in its island |
+
+- **The smallest reported zone has 15 sites in service**. In each direction, 15 or none have an envelope, and no envelope is over a third of their sum. The same holds for every difference between the figures
+  and the fleet's power, so a small zone also hides its smallest sibling. A zone that is `private` is enforced all the same. [Privacy](../docs/privacy.md#zones) has the measurements.
+- The rounds sum five zones a second, or half as many under a cap: 200 zones take 40 s, and 2,000 about 7 minutes. Each power has its age. Do not add powers of different ages.
+- The history has a row for each change of a zone's limits, and about one power a second over all zones, which takes up to 2 GB in 400 days.
+- Available and sustainable power allow for the limits. Status says when zones hold back the command or the balancing, and so do
+  `nexbridge_command_limited_by_zones` and `nexbridge_balancing_limited_by_zones`.
+- With the label `zone`, the metrics are `nexbridge_zone_power_watts`, `_power_age_seconds`, `_export_limit_watts`, `_import_limit_watts` and `_excluded_sites`.
+
+| Effect | Size |
+|---|---|
+| Sites keep a reserve | 2% of the envelope for a measured gain, 5% for an unmeasured one, 0.1% of the rating for the offset, and twice the overshoot |
+| An envelope is a site's own | A site that is empty, full, faulty or limited by its owner leaves its envelope unused. Sites in one zone cannot exceed theirs by opposing each other, so they also balance more slowly among themselves |
+| An absent site's envelope passes on late | About 30 s after it has become unreachable or drained, plus its stop time, and only while most of the fleet is reachable |
+| It returns late too | About 15 s plus the others' stop time, or twice that if another change is under way. Its zone lacks that envelope meanwhile |
+| No island balances | In a fleet with any zone, every site moves power only under a lease with the gateway majority |
+| A new gateway majority waits | If at most half of the sites are with it, and it has had no round for 6 s, or if all nodes have restarted and a site is missing, no site delivers for 9 s plus the longest stop time, which is 40 s while the gateway has never heard of some site. After any change of the initiator, no envelope grows for that long |
+| A step up to the envelope has no [overdrive](../docs/inverters.md#overdrive) | It takes the inverter's own lag |
+| A battery without a revert timer gets no envelope | It delivers nothing in a zone. A slow one uses what it can give up within 40 s |
