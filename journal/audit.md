@@ -240,12 +240,12 @@ correcting a rating downward does not narrow what that site can claim.
 | Totals that the fleet's ratings rule out | The last good result stays in use for up to 60 s, and an audit starts | The fleet's totals are impossible for its ratings |
 | A false offer, concealed by a false meter reading | An audit starts, if the gateways have a grid meter | The grid meter contradicts the sites' meters |
 | A false offer alone | An audit starts if the error exceeds the largest site's rating | The sites do not deliver what they offer |
-| A withheld sum, or one whose masks do not cancel | The fleet idles, and an audit starts after 10 s | Epochs do not finish |
-| A total that denies the gateway majority | The same | The fleet's totals miscount the gateways |
+| A withheld sum, or one whose masks do not cancel | The last result stays in use for up to 60 s, and an audit starts after 10 s | Epochs do not finish |
+| A total that denies the gateway majority | The fleet idles, and an audit starts after 10 s | The fleet's totals miscount the gateways |
 | A false clock, for a gateway after a blackout | One site sets no fleet time, and no mesh time below the stored one. It can delay the anchor until `fleet set-time` | Settlement waits for the time |
 | A false age of a relayed announcement | It counts only up to the receiver's own clock, or half the signed duration of an epoch | None |
 
-Two powers disagree if they differ by more than 1% plus 0.1% of the fleet's rating in at least four successive results, for over 3 s.
+Two powers disagree if they differ by more than 1% plus 0.1% of the fleet's rating in at least four successive results, for over 4 s.
 Faults cause the same signs, so an audit can start without an alarm. The grid meter raises one after a further 10 s. Undelivered
 offers and missing gateways raise one only when an audit finds a culprit. Audits that find none become rarer, down to one in 5 minutes,
 until a new sign appears or a mismatch grows by a quarter. They do not while the fleet has no usable result.
@@ -285,7 +285,8 @@ member. If two unconfirmed gaps in succession have a site in common, status warn
 
 Gateways store the verdicts in `verdicts.json`, and sign them again when their signer is rekeyed or retired. Every node that starts gets them from its neighbors.
 
-Each figure is the worst of up to five simulations of 4,000 sites under the reference conditions, counted from the start of the lie.
+These figures are from a build whose fleet idled while epochs did not finish; [the manual](../docs/integrity.md#what-is-detected) has later ones.
+Each is the worst of up to five simulations of 4,000 sites under the reference conditions, counted from the start of the lie.
 In some of them the liar is a gateway's neighbor.
 
 | `action` | The site | Outcome | Power in tolerance after |

@@ -136,7 +136,7 @@ measured time between writes. SunSpec lets a timer be off by 2 s, and the site a
 The timeout is rounded up to the register's step, and doubled while the device refuses it. The refused value is tried again after 5 s,
 and then ever less often. If the timer may have expired, it is also restarted before the next power is written.
 
-That is 8 to 12 requests a second under a steady command. Many inverters need 0.3 to 1 s between requests. If three requests in a
+A site sends 8 to 12 requests a second under a steady command. Many inverters need 0.3 to 1 s between requests. If three requests in a
 row that closely follow a response are dropped or get exception 6, the driver changes to a pause of 1.1 s, and shortens it for as long as the device
 answers. It tries a shorter one again after 30 s, and then ever less often. Commissioning stores the pause that it has found. With that
 or with `min_request_interval_ms`, no request comes too early.

@@ -44,6 +44,6 @@ A random mesh with every seventh link dead, in a debug build on a busy machine, 
 | Cut point | A site whose failure would cut its *dependent sites* off from all gateways |
 | Depth | The hops from the nearest gateway to the farthest site. Each adds a link's delay to the response |
 
-It lists the *weak* sites: cut points, sites on their last link, and the ends of dead links. It exits with 1 if there is one, a stranded site, or no gateway with fresh figures and the majority.
+`mesh status` lists the *weak* sites: cut points, sites on their last link, and the ends of dead links. It exits with 1 if there is one, a stranded site, or no gateway with fresh figures and the majority.
 [`fleet relink --repair`](../docs/fleet.md#repairing-the-mesh) mends them. A dead link or a stranded site is a warning in `status`, and the dashboard draws the 12 weakest sites. The figures follow a change within about 40 s.
 [`fleet check`](../docs/fleet.md#checking-a-mesh) judges only the links that the manifest lists.

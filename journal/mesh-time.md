@@ -96,7 +96,7 @@ A second model found two holes in the first version: a later anchor cleared the 
 
 ## Detailed rules
 
-It ranks and expires setpoints, and exposes replayed announcements. No wall clock sets it, and it never steps within an *era*.
+The *mesh time* ranks and expires setpoints, and exposes replayed announcements. No wall clock sets it, and it never steps within an *era*.
 A site takes it only from a gateway's signature, and is out of service without it. A false age of an announcement can move it by at most `L` or `P`.
 
 | A node that starts takes it from | Condition |
@@ -114,7 +114,7 @@ that was given before that era is refused, because nothing shows whether it is t
 A client reads the mesh time from a gateway's *ticket*, and adds what its monotonic clock has measured. Gateways refuse a rank that is over 0.3 s ahead.
 A setpoint may instead be signed in fleet time. The gateway that accepts it then converts it, and signs the result.
 
-It is UTC: the mesh time minus the offset of an *anchor*. Intervals, prices, the schedule and the history use it. A node keeps its anchor until its machine reboots,
+The *fleet time* is UTC: the mesh time minus the offset of an *anchor*. Intervals, prices, the schedule and the history use it. A node keeps its anchor until its machine reboots,
 and a gateway takes one from another gateway or from two sites. If none has one, the initiator of a gateway majority hears most of its sites, and counts
 their wall clocks and the gateways':
 

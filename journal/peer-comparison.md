@@ -101,6 +101,8 @@ broker was killed for 1 s. Only these maxima were kept, not the single runs.
 
 ## The tools and all their runs
 
+The figures of Nexbridge in this section are from before release 0.3.0.
+
 All figures are for 4,000 sites, round trips of 40 ms with 10 ms jitter, and 2% loss each way unless
 stated. Response times are for reversals between ±180 MW, sampled every 10 ms. Without
 [overdrive](../docs/inverters.md), the inverters alone need 0.265 s for such a reversal.
@@ -113,7 +115,7 @@ stated. Response times are for reversals between ±180 MW, sampled every 10 ms. 
 | Central dispatcher with default TCP timers and one broker | 0.41 | 0.45 to 0.61 |
 | Textbook push-sum, one exchange per second | 5.4 | 6.0 |
 
-It needs root, `mosquitto`, `iproute2` and `/dev/net/tun`. The brokers and the dispatcher run in one
+The central dispatcher needs root, `mosquitto`, `iproute2` and `/dev/net/tun`. The brokers and the dispatcher run in one
 private network namespace and the sites in another. A relay between two TUN devices delays and drops
 IP packets, so each site's connection uses the kernel's real TCP loss recovery.
 

@@ -82,7 +82,7 @@ A starting site waits up to 2 s for its ledger and the replicas, and merges them
 corrects the intervals that are not filed yet. One neighbor's replicas suffice. A site whose disk is empty or old, and that lacks the readings
 of an ended interval waits for 15 s after its connection for a neighbor that has them. A neighbor can withhold them, but can neither read nor change them.
 
-Without them, the site can prove no more than the authority, which can enroll any key under its id. So it gets back only what keeps
+Without `history-keys.json` or its former key, a rekeyed site can prove no more than the authority, which can enroll any key under its id. So it gets back only what keeps
 its bill exact: its unacknowledged readings, and a *checkpoint* with the registers and the sums of its newest receipt. The key of those
 replicas is split among its neighboring sites, if it has at least two. It needs every share, and files nothing until each neighbor has
 answered or has left its manifest; its log names them. Fewer than all shares reveal nothing, and all of them open no receipt.

@@ -204,9 +204,7 @@ unloaded hosts. Sockets, SQLite, Modbus and HTTP are not simulated, and stops an
 | With `--limits` | Up to five [caps](../docs/limits.md) from 0 to half of the rating, often next to a fault. Most fleets start far from the band, and half have imperfect inverters |
 | With `--zones` | Up to six nested [zones](../docs/zones.md) with limits from 0 to twice their ratings, up to four changes by the operator, and often an outage that outlasts its sites' envelopes. Half of the fleets have imperfect inverters, a sixth `diffuse`, and some a cap |
 
-The command campaign:
-
-It runs the production client, admission, stop and baseline services and manifest updates. The second command lists the faults,
+The command campaign runs the production client, admission, stop and baseline services and manifest updates. The second command lists the faults,
 commands and answers of seed `S`.
 
 | Drawn | Values |
