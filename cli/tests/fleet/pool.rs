@@ -151,6 +151,22 @@ fn list_files(directory: &Path, part: &str) -> Vec<PathBuf> {
     entries.map(|entry| entry.path()).collect()
 }
 
+/// Makes g2 the leader: while g0 is stopped, the only other voter lacks committed entries and cannot win.
+fn elect_last_gateway(fleet: &TestFleet, history: &mut Vec<Acknowledgement>) {
+    let mut plan = HostPlan::load(&fleet.get_directory()).unwrap();
+    fleet.stop_process("g1");
+    // The receipts of the first call may have been committed before g1 stopped.
+    (0..2).for_each(|_| extend_history(fleet, 2, history));
+    fleet.stop_process("g0");
+    plan.processes.remove("g0");
+    plan.save(&fleet.get_directory()).unwrap();
+    let client = fleet.create_client([1]);
+    wait_until("g1 follows g2", || {
+        let status = client.fetch_settlement_status(0);
+        status.is_ok_and(|status| status.description.starts_with("g2 leads"))
+    });
+}
+
 #[test]
 fn truncated_segments_and_a_flipped_price_are_repaired_and_reach_no_other_gateway() {
     const PRICE: Price = Price(123_456);
@@ -183,6 +199,13 @@ fn truncated_segments_and_a_flipped_price_are_repaired_and_reach_no_other_gatewa
         }
     });
     extend_history(&fleet, 2, &mut history);
+
+    // The leader takes the price of each header from its own state.
+    let complete_plan = HostPlan::load(&fleet.get_directory()).unwrap();
+    elect_last_gateway(&fleet, &mut history);
+    (0..2).for_each(|_| extend_history(&fleet, 2, &mut history));
+    complete_plan.save(&fleet.get_directory()).unwrap();
+    extend_history(&fleet, 0, &mut history);
 
     // Afterward every copy descends from that of g2.
     for (index, name) in [(0, "g0"), (1, "g1")] {

@@ -162,6 +162,23 @@ fn gateway_repairs_the_segment_that_a_close_asks_for() {
 }
 
 #[test]
+fn emptied_gateway_recovers_while_either_peer_has_undetected_truncated_segments() {
+    for damaged_index in 0..2 {
+        let mut fleet = start_old_fleet(51, 3);
+        let segments = list_segments(&mut fleet, damaged_index);
+        let files = &mut fleet.get_pool(damaged_index).get_store_mut().files;
+        for (name, content) in &segments {
+            Arc::make_mut(files.get_mut(name).unwrap()).truncate(content.len() / 2);
+        }
+        fleet.restart_gateway(2, MemoryStore::default());
+        fleet.run_for(INTERVAL_S);
+        fleet.assert_settled();
+        assert!((0..3).all(|index| fleet.get_status(index).is_current));
+        assert!(list_segments(&mut fleet, 2) == segments);
+    }
+}
+
+#[test]
 fn segment_that_is_damaged_at_every_gateway_is_reported_and_stops_nothing() {
     let mut fleet = start_old_fleet(47, 3);
     let name = list_segments(&mut fleet, 0)[0].0;
