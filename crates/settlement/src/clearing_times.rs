@@ -4,20 +4,15 @@
 //! hosts, links and gateways. See `journal/spread-clearing.md`.
 
 use crate::site::EXCHANGE_COUNT;
-use nexbridge_types::{FleetParameters, NodeId};
+use nexbridge_types::FleetParameters;
 use std::ops::Range;
 use std::time::Duration;
 
 /// Intervals up to the first length in seconds have `SHORTEST_TIMES`, and those from the second `LONGEST_TIMES`.
 const STRETCHED_INTERVALS_S: Range<u32> = 30..60;
-/// All neighbors replicate at an interval's end, and one write after this delay stores their readings.
-const MIN_REPLICA_STORE_DELAY: Duration = Duration::from_millis(500);
-/// The fractional parts of its multiples spread successive ids evenly.
-const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
 
 /// Few and slow exchanges keep the datagram rate near that of dispatch. See `journal/clearing-masks.md`.
 const SHORTEST_TIMES: ClearingTimes = ClearingTimes {
-    replica_store_spread: Duration::ZERO,
     exchange_period: Duration::from_millis(320),
     max_last_exchange_delay: Duration::from_millis(640),
     filing_duration: Duration::from_millis(1_280),
@@ -27,7 +22,6 @@ const SHORTEST_TIMES: ClearingTimes = ClearingTimes {
 /// The last receipt is filed 14 s after the header, which leaves the gateways 5 s for a save within 20 s.
 /// A site that waits for the deadline still saves within 30 s.
 const LONGEST_TIMES: ClearingTimes = ClearingTimes {
-    replica_store_spread: Duration::from_secs(2),
     exchange_period: Duration::from_millis(480),
     max_last_exchange_delay: Duration::from_millis(1_500),
     filing_duration: Duration::from_millis(6_260),
@@ -37,8 +31,6 @@ const LONGEST_TIMES: ClearingTimes = ClearingTimes {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClearingTimes {
-    /// The sites write their neighbors' replicas at different times within this one.
-    replica_store_spread: Duration,
     pub exchange_period: Duration,
     /// The last exchange costs several others, so each site delays it by a random time of at most this.
     pub max_last_exchange_delay: Duration,
@@ -58,19 +50,12 @@ impl ClearingTimes {
             shortest + (longest - shortest) * excess_s / (end - start)
         };
         Self {
-            replica_store_spread: interpolate(|times| times.replica_store_spread),
             exchange_period: interpolate(|times| times.exchange_period),
             max_last_exchange_delay: interpolate(|times| times.max_last_exchange_delay),
             filing_duration: interpolate(|times| times.filing_duration),
             match_timeout: interpolate(|times| times.match_timeout),
             census_delay: interpolate(|times| times.census_delay),
         }
-    }
-
-    /// Returns the time from a neighbor's replica to its write at `site`.
-    pub fn compute_replica_store_delay(&self, site: NodeId) -> Duration {
-        let phase = (f64::from(site.0) * GOLDEN_RATIO).fract();
-        MIN_REPLICA_STORE_DELAY + self.replica_store_spread.mul_f64(phase)
     }
 
     /// Counts from the header, and starts with the last site's last exchange. Each site files at a random time in it.
@@ -83,23 +68,6 @@ impl ClearingTimes {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn sites_of_one_host_write_their_replicas_evenly_from_500_to_2500_ms() {
-        let times = ClearingTimes::new(&FleetParameters {
-            settlement_interval_s: 300,
-            ..FleetParameters::default()
-        });
-        for host_count in [1, 40, 192] {
-            let mut write_counts = [0; 4];
-            for site in (0..400).map(|index| NodeId(7 + index * host_count)) {
-                let delay_ms = times.compute_replica_store_delay(site).as_millis();
-                write_counts[(delay_ms as usize - 500) / 500] += 1;
-            }
-            let is_even = write_counts.iter().all(|count| (90..=110).contains(count));
-            assert!(is_even, "{write_counts:?} on one of {host_count} hosts");
-        }
-    }
 
     #[test]
     fn filing_ends_within_the_interval_and_5_s_before_the_deadline() {

@@ -13,8 +13,8 @@ use crate::earlier_releases::decode_reading;
 use crate::store::{ReplicaChanges, ReplicaKey, ReplicaSlot};
 use crate::transport::message::{decode_tagged, encode_tagged};
 use crate::{
-    ClearingTimes, Entry, Interval, Reading, SealedStatement, Sequence, StatementKey,
-    StatementRoot, decode, encode,
+    Entry, Interval, Reading, SealedStatement, Sequence, StatementKey, StatementRoot, decode,
+    encode,
 };
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
@@ -26,6 +26,8 @@ use std::time::Duration;
 
 /// The first byte of a payload. The clearing and the transport share the channel.
 const REPLICA_TAG: u8 = 2;
+/// All neighbors replicate at an interval's end, and one write after this delay stores their readings.
+const STORE_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Message {
@@ -104,7 +106,6 @@ pub(super) struct Replicas {
     peers: BTreeMap<NodeId, Peer>,
     held: HeldReplicas,
     is_store_open: bool,
-    store_delay: Duration,
     store_deadline: Option<Instant>,
     /// The number of calls of `send_to_next_peer`.
     rotation_count: usize,
@@ -130,8 +131,6 @@ impl Replicas {
             peers: BTreeMap::new(),
             held: HeldReplicas::default(),
             is_store_open: false,
-            store_delay: ClearingTimes::new(&manifest.parameters)
-                .compute_replica_store_delay(manifest.member.id),
             store_deadline: None,
             rotation_count: 0,
             restored_readings: BTreeMap::new(),
@@ -333,7 +332,7 @@ impl Replicas {
                     self.held.insert_share(id, share);
                 }
                 self.held.evict_readings(id, first_interval);
-                self.store_deadline.get_or_insert(now + self.store_delay);
+                self.store_deadline.get_or_insert(now + STORE_DELAY);
             }
             Message::Refresh { interval, .. } if self.held.has_reading_after(id, interval) => {}
             Message::Refresh { interval, bytes } => {
