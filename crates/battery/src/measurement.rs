@@ -1,6 +1,7 @@
 //! Decodes a device's registers according to its description.
 
 use crate::description::{Fault, get_identity_points};
+use crate::point_type::PointType;
 use crate::register_map::RegisterMap;
 use crate::{ChargeOffset, DeviceDescription, DeviceError, Point, TrueCharge};
 use nexbridge_types::{BatteryReading, Energy, MeterId, MeterSource, Power};
@@ -59,6 +60,8 @@ pub(crate) struct EnergyCounters {
     pub discharged: Energy,
     pub charged: Energy,
     pub step: Energy,
+    /// Whether both roll over at 65,536 Wh.
+    pub is_narrow: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -152,10 +155,17 @@ impl EnergyCounters {
         let (discharged, discharged_step) =
             decode_integer(map, &description.discharged_energy, 0.0)?;
         let (charged, charged_step) = decode_integer(map, &description.charged_energy, 0.0)?;
+        let is_narrow = |points| {
+            map.find_implemented_point(points).is_ok_and(|(point, _)| {
+                point.point_type == PointType::Uint16 && map.get_step(point) == Ok(1.0)
+            })
+        };
         Ok(Some(Self {
             discharged: Energy(discharged),
             charged: Energy(charged),
             step: Energy(discharged_step.max(charged_step)),
+            is_narrow: is_narrow(&description.discharged_energy)
+                && is_narrow(&description.charged_energy),
         }))
     }
 }

@@ -136,6 +136,7 @@ impl Meter {
         if start.orientation.is_exchanged() != end.orientation.is_exchanged() {
             meter.registers.reverse();
         }
+        meter.record_narrow_width(end.registers.iter().any(|register| register.is_narrow));
         let motion = Motion {
             elapsed_ms: end.time.0.saturating_sub(start.time.0),
             ..Motion::default()
@@ -160,11 +161,17 @@ impl Meter {
         let limits = Limits { step_wh, ..limits };
         let elapsed_ms = time.0.saturating_sub(self.time.0);
         self.time = self.time.max(time);
+        self.record_narrow_width(reading.has_narrow_energy_registers);
         let values = read_registers(reading);
         let motion =
             (self.integrator).measure_motion(elapsed_ms, (reading.power.0, values), charge, limits);
         let values_wh = self.orient_values(&motion, values.to_array(), reading, limits);
         self.follow_values(&motion, values_wh, reading.meter_id, limits)
+    }
+
+    /// Lets the charge level count the rollovers of a gap, even if the site has observed none.
+    fn record_narrow_width(&mut self, is_narrow: bool) {
+        (self.registers.iter_mut()).for_each(|register| register.state.is_narrow |= is_narrow);
     }
 
     fn is_replaced_by(&self, id: MeterId) -> bool {

@@ -102,7 +102,7 @@ pub struct RegisterState {
     pub former_age_s: u32,
     /// Whether the register has jumped, and has not yet counted at the rate of the power readings.
     pub has_jumped: bool,
-    /// Whether the register has rolled over at 65,536 Wh, and has shown no higher value since.
+    /// Whether the register rolls over at 65,536 Wh, by the device file or by observation, and has shown no higher value since.
     pub is_narrow: bool,
 }
 

@@ -220,7 +220,7 @@ impl Step<'_> {
     }
 
     /// Returns the 16-bit rollovers that fit the charge level better than `explanations` do. Only a register that has
-    /// fallen, or that has rolled over before, can have any.
+    /// fallen, or that is known to be narrow, can have any.
     fn find_unobserved_rollovers(
         &self,
         explanations: [Explanation; 2],

@@ -150,6 +150,8 @@ pub struct BatteryReading {
     pub has_dc_source: bool,
     /// The step of the two energy registers.
     pub energy_step: Energy,
+    /// Whether the device file gives both 16 bits of watt-hours, so that they roll over at 65,536 Wh.
+    pub has_narrow_energy_registers: bool,
     pub meter_id: MeterId,
     /// Whether the owner has reversed the sign of the power register.
     pub is_power_negated: bool,
@@ -193,6 +195,7 @@ impl Default for BatteryReading {
             is_under_local_control: false,
             has_dc_source: false,
             energy_step: Energy(1),
+            has_narrow_energy_registers: false,
             is_power_negated: false,
             is_setpoint_negated: false,
             meter_id: MeterId::default(),

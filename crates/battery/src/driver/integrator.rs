@@ -51,6 +51,7 @@ impl EnergyIntegrator {
             discharged: Energy(self.discharged_wh as i64),
             charged: Energy(self.charged_wh as i64),
             step: Energy(1),
+            is_narrow: false,
         }
     }
 

@@ -292,6 +292,7 @@ impl BatteryDriver {
         };
         Ok(BatteryReading {
             energy_step: energy.step,
+            has_narrow_energy_registers: energy.is_narrow,
             meter_id,
             is_power_negated,
             is_setpoint_negated: description.is_setpoint_negated(),

@@ -343,10 +343,27 @@ fn unobserved_rollovers_are_exact_for_any_energy_and_efficiency() {
     }
 }
 
-/// The register's width is unknown, and its increase is plausible.
+/// The increase of 4,464 Wh is plausible too. The stored sample lacks the width, like one of an earlier release.
+#[test]
+fn first_rollover_of_a_16_bit_register_in_an_outage_is_exact() {
+    let baseline = Sample::new(FleetTime(0), [20_000, 300].into(), mask_level(0));
+    let mut bill = Bill::new(baseline, build_limits());
+    let reading = BatteryReading {
+        has_narrow_energy_registers: true,
+        ..build_reading(0, [24_464, 300])
+    };
+    bill.handle_reading(FleetTime(1_200_000), &reading, mask_level(73_000));
+    assert_eq!(bill.total.to_array(), [70_000, 0]);
+
+    // A process with an empty disk reads the meter first, and gets the baseline later.
+    let increase = Meter::measure_gap(baseline, bill.meter.get_sample(), build_limits());
+    assert_eq!(increase.billed.to_array(), [70_000, 0]);
+}
+
+/// The readings equal those of `level_jump_in_an_outage_adds_no_rollover_to_low_counts`.
 #[test]
 #[should_panic(expected = "left: [4464, 0]")]
-fn known_issue_first_rollover_in_an_outage() {
+fn known_issue_first_rollover_of_a_register_that_is_declared_wide() {
     assert_eq!(
         measure_gap_wh([20_000, 300], [24_464, 300], 73_000),
         [70_000, 0]

@@ -94,6 +94,25 @@ fn vendor_registers_are_written_as_the_file_lists_them() {
     assert!(!names.is_empty());
 }
 
+#[test]
+fn reading_states_whether_the_energy_registers_roll_over_at_65_536_wh() {
+    for (point_type, factor, expected) in [
+        ("uint16", 1, true),
+        ("uint16", 1_000, false),
+        ("uint32", 1, false),
+    ] {
+        let address = get_address("704.WSetMod");
+        let points =
+            format!("[{{ address = {address}, type = '{point_type}', factor = {factor} }}]");
+        let text = format!(
+            "extends = 'sunspec-704'\ndischarged_energy = {points}\ncharged_energy = {points}"
+        );
+        let mut bench = Bench::new(DeviceDescription::parse(&text).unwrap(), false);
+        let reading = bench.collect_readings(5).pop().unwrap();
+        assert_eq!(reading.has_narrow_energy_registers, expected, "{points}");
+    }
+}
+
 /// docs/devices.md states these counts.
 #[test]
 fn steady_setpoint_takes_the_documented_requests() {
