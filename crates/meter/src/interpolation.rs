@@ -84,13 +84,26 @@ mod tests {
         }
     }
 
-    #[test]
-    fn registers_follow_one_step_of_the_power() {
-        let limits = Limits::new(&Nameplate {
+    fn build_limits() -> Limits {
+        Limits::new(&Nameplate {
             capacity: Energy(720_000),
             max_charge: Power(720_000),
             max_discharge: Power(720_000),
-        });
+        })
+    }
+
+    /// The battery charges from 1 s to 2 s of the gap. It would give the same two readings if it did so from 3 s to 4 s.
+    #[test]
+    #[should_panic(expected = "left: Energy(5200)")]
+    fn known_issue_two_steps_of_the_power_within_a_stall() {
+        let readings = [(100, 5_000, 7_000), (100, 5_400, 7_100)].map(build_reading);
+        let reading = interpolate_reading(readings.each_ref(), 2_000, 5_000, build_limits());
+        assert_eq!(reading.unwrap().discharged_energy, Energy(5_100));
+    }
+
+    #[test]
+    fn registers_follow_one_step_of_the_power() {
+        let limits = build_limits();
         let first = build_reading((100, 5_000, 7_000));
         for (second, gap_ms, expected_wh) in [
             ((100, 5_400, 7_000), 4_000, Some((5_200, 7_000))),

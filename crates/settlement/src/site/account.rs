@@ -59,6 +59,8 @@ pub(super) struct Account {
     lost_sequence: Option<Sequence>,
     /// `None` until there is a sample to start from.
     pub recorder: Option<Recorder>,
+    /// The newest interval in which this process has seen the registers cause an estimate.
+    register_fault_interval: Option<Interval>,
     /// The unacknowledged readings of earlier processes that the neighbors have returned.
     pub restored_readings: Vec<Reading>,
     migration: Option<Migration>,
@@ -99,6 +101,7 @@ impl Account {
             recorder: start.map(|(sample, interval)| {
                 Recorder::new(sample, interval, &state.readings, schedule, limits)
             }),
+            register_fault_interval: None,
             restored_readings: Vec::new(),
             migration: state.migration,
             is_restored: state.is_restored,
@@ -108,6 +111,7 @@ impl Account {
 
     /// Takes over what `previous` has learned while the store was not open.
     pub fn merge_previous(&mut self, previous: Self) {
+        self.register_fault_interval = previous.register_fault_interval;
         let mut readings = previous.restored_readings;
         readings.extend(previous.recorder.iter().flat_map(Recorder::get_readings));
         self.restore_readings(readings);
@@ -200,8 +204,10 @@ impl Account {
     pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading) {
         let charge = self.charge_mask.mask_charge(reading.charge);
         let limits = self.limits;
-        (self.start_recorder(build_sample(time, reading, charge)))
-            .handle_reading(time, reading, charge, limits);
+        let recorder = self.start_recorder(build_sample(time, reading, charge));
+        if recorder.handle_reading(time, reading, charge, limits) {
+            self.register_fault_interval = Some(self.schedule.get_interval(time));
+        }
     }
 
     pub fn is_meter_current(&self) -> bool {
@@ -247,6 +253,10 @@ impl Account {
                 .saved
                 .as_ref()
                 .is_some_and(|saved| saved.ends_with_estimate);
+        let is_estimated = is_estimated && sample.meter_id.source != MeterSource::Integrator;
+        // An estimate can reach into the next interval, which may be the last saved one.
+        let has_register_fault = (self.register_fault_interval)
+            .is_some_and(|interval| interval + 2 >= recorder.get_readings()[0].interval);
         match recorder.find_meter_fault() {
             Some(MeterFault::Discrepancy) => Some(
                 "the energy registers count something else than the power readings show, and are billed; check their scale factor and direction, and correct the bill with `site adjust`",
@@ -254,8 +264,11 @@ impl Account {
             Some(MeterFault::Outage) => Some(
                 "an energy register has no usable value, so the bill estimates its energy from the power readings; the register's return adjusts that",
             ),
-            None if is_estimated && sample.meter_id.source != MeterSource::Integrator => Some(
+            None if is_estimated && has_register_fault => Some(
                 "the energy registers were reset, replaced or inconsistent, so the bill marks recent energy as an estimate; `site adjust` can correct it",
+            ),
+            None if is_estimated => Some(
+                "the bill marks recent energy as an estimate, because of missing readings across an interval's end or a meter fault before this start; `ledger export --content positions` lists the intervals",
             ),
             None => sample.orientation.is_exchanged().then_some(
                 "the meter counts discharge as charge and vice versa, so the bill exchanges its two energy registers",

@@ -230,14 +230,14 @@ impl Recorder {
         self.meter.find_fault()
     }
 
-    /// Adds the energy up to `reading` to the open interval.
+    /// Adds the energy up to `reading` to the open interval. Returns whether the registers are the cause of an estimate.
     pub fn handle_reading(
         &mut self,
         time: FleetTime,
         reading: &BatteryReading,
         charge: MaskedCharge,
         limits: Limits,
-    ) {
+    ) -> bool {
         let increase = self.meter.handle_reading(time, reading, charge, limits);
         let remaining = MAX_READING_AGE.saturating_sub(reading.latency);
         self.stale_time = Some(FleetTime(time.0 + remaining.as_millis() as u64));
@@ -257,6 +257,9 @@ impl Recorder {
             self.close_read_intervals(time);
         }
         self.is_store_due |= increase.is_discontinuous || is_late;
+        let mut true_ups = increase.true_ups.iter().flatten();
+        increase.is_estimated
+            || !increase.is_after_gap && true_ups.any(|true_up| true_up.is_estimated)
     }
 
     /// Marks the reading of `interval`, unless it has no energy.

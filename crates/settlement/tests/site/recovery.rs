@@ -3,7 +3,9 @@
 use crate::fleet::{Fleet, SITE_COUNT};
 use crate::{change_key, list_period_amounts};
 use nexbridge_settlement::StatementRoot;
+use nexbridge_settlement::store::ReplicaSlot;
 use nexbridge_types::{Member, NodeId};
+use std::collections::BTreeSet;
 
 /// Site 1 moves 1,000 Wh per interval and can file nothing from 19 s on. `inject_faults` runs from
 /// then to at most 58 s, and the battery stops at 60 s.
@@ -777,4 +779,55 @@ fn paused_site_replicates_its_readings_while_a_neighbor_is_absent() {
     fleet.settle_all_energy();
     fleet.assert_billed_once(1);
     assert_eq!(fleet.sites[1].list_billed_wh()[4..7], [1_000; 3]);
+}
+
+/// Returns the distinct warnings of site 1 in the 30 s after `start_s`.
+fn collect_meter_warnings(fleet: &mut Fleet, start_s: u32) -> BTreeSet<&'static str> {
+    BTreeSet::from_iter((start_s + 1..start_s + 30).filter_map(|time_s| {
+        fleet.run_until(time_s.into());
+        fleet.sites[1].machine.as_ref()?.describe_meter_fault()
+    }))
+}
+
+#[test]
+fn warning_names_a_reset_only_if_the_registers_had_one() {
+    for (is_disk_lost, is_meter_reset) in [(true, false), (false, true)] {
+        let mut fleet = Fleet::start();
+        fleet.sites[1].rate_wh = 270;
+        fleet.run_until(25.0);
+        fleet.sites[1].machine = None;
+        // The battery moves until its revert timer expires.
+        fleet.sites[1].discharged_wh += 540;
+        fleet.run_until(37.0);
+        if is_meter_reset {
+            fleet.sites[1].reset_wh = fleet.sites[1].discharged_wh - 100;
+        }
+        if is_disk_lost {
+            fleet.sites[1].store = Default::default();
+        }
+        fleet.start_site(1);
+        let warnings = collect_meter_warnings(&mut fleet, 37);
+        let contains_text = |text| warnings.iter().any(|warning| warning.contains(text));
+        assert_eq!(contains_text("were reset"), is_meter_reset, "{warnings:?}");
+        assert_eq!(
+            contains_text("missing readings"),
+            !is_meter_reset,
+            "{warnings:?}"
+        );
+    }
+}
+
+/// The other replica tests have intervals of 10 s, and the clearing's times depend on that length.
+#[test]
+fn every_neighbor_has_written_the_replicas_1_s_after_a_long_interval() {
+    let mut fleet = Fleet::new();
+    fleet.manifest.parameters.settlement_interval_s = 60;
+    fleet.start_empty_gateway();
+    (0..SITE_COUNT).for_each(|index| fleet.start_site(index));
+    fleet.run_until(121.0);
+    for (index, site) in fleet.sites.iter().enumerate() {
+        let keys = site.store.read_state().replicas.into_keys();
+        let owner_count = keys.filter(|key| key.1 == ReplicaSlot::Reading(2)).count();
+        assert_eq!(owner_count, SITE_COUNT - 1, "site {index}");
+    }
 }
