@@ -3,10 +3,10 @@
 //!
 //! [`RevisionRecord`]: nexbridge_types::manifest::RevisionRecord
 
+use super::layout;
 use nexbridge_types as current;
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::manifest::{Finish, FormerMember, WeightChange};
-use nexbridge_types::signed::Signable;
+use nexbridge_types::manifest::{Finish, WeightChange};
 use nexbridge_types::{Energy, FleetTime, GatewaySet, Nameplate, NodeId, Power, PublicKeys};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -47,42 +47,14 @@ pub struct Member {
     weight_changes: Vec<WeightChange>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Manifest {
-    parameters: FleetParameters,
-    members: Vec<Member>,
-    links: Vec<(NodeId, NodeId)>,
-    /// Each with the last revision that lists it.
-    former_members: Vec<(Member, u64)>,
-}
+pub type Manifest = layout::Manifest<FleetParameters, Member>;
+pub type NodeManifest = layout::NodeManifest<FleetParameters, Member>;
+pub type ManifestUpdate = layout::ManifestUpdate<FleetParameters, Member>;
 
-#[derive(Serialize, Deserialize)]
-pub struct NodeManifest {
-    parameters: FleetParameters,
-    member: Member,
-    neighbors: Vec<Member>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct ManifestUpdate {
-    pub parameters: FleetParameters,
-    pub previous_digest: [u8; 32],
-    pub members: Vec<Member>,
-    pub removed_members: Vec<NodeId>,
-    pub added_links: Vec<(NodeId, NodeId)>,
-    pub removed_links: Vec<(NodeId, NodeId)>,
-}
-
-impl Signable for Manifest {
-    const DOMAIN: &'static str = "nexbridge manifest v2\0";
-}
-
-impl Signable for NodeManifest {
-    const DOMAIN: &'static str = "nexbridge node manifest v2\0";
-}
-
-impl Signable for ManifestUpdate {
-    const DOMAIN: &'static str = "nexbridge manifest update v2\0";
+impl layout::Domains for FleetParameters {
+    const MANIFEST: &'static str = "nexbridge manifest v2\0";
+    const NODE_MANIFEST: &'static str = "nexbridge node manifest v2\0";
+    const UPDATE: &'static str = "nexbridge manifest update v2\0";
 }
 
 /// A field that version 2 lacks takes its `Default`.
@@ -121,33 +93,6 @@ impl From<Member> for current::Member {
             is_retiring: old.is_retiring,
             weight_changes: old.weight_changes,
             ..Self::new(old.id, old.keys, old.address, old.nameplate)
-        }
-    }
-}
-
-impl From<Manifest> for current::Manifest {
-    fn from(old: Manifest) -> Self {
-        let convert_former = |(member, last_revision): (Member, u64)| FormerMember {
-            member: member.into(),
-            last_revision,
-        };
-        Self {
-            parameters: old.parameters.into(),
-            members: old.members.into_iter().map(Into::into).collect(),
-            links: old.links,
-            former_members: old.former_members.into_iter().map(convert_former).collect(),
-            revisions: Vec::new(),
-            zones: Default::default(),
-        }
-    }
-}
-
-impl From<NodeManifest> for current::NodeManifest {
-    fn from(old: NodeManifest) -> Self {
-        Self {
-            parameters: old.parameters.into(),
-            member: old.member.into(),
-            neighbors: old.neighbors.into_iter().map(Into::into).collect(),
         }
     }
 }
