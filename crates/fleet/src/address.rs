@@ -1,6 +1,5 @@
 //! How peers reach a node, as an owner or the authority states it.
 
-use crate::topology::endpoint::supports_address;
 use anyhow::{Context, Result, ensure};
 use nexbridge_types::Member;
 use nexbridge_types::manifest::IpVersions;
@@ -62,7 +61,7 @@ impl Connectivity {
             .with_context(|| format!("cannot resolve the host name {host_name}"))?;
         let versions = ip_versions.unwrap_or(IpVersions::Both);
         let address = (addresses
-            .filter(|address| supports_address(versions, address.ip()))
+            .filter(|address| versions.supports_address(address.ip()))
             .min())
         .with_context(|| {
             format!("the host name {host_name} has no address of the node's IP version")
@@ -106,7 +105,7 @@ pub(crate) fn validate_connectivity(member: &Member) -> Result<()> {
             "node {id} has the address {address}, to which no peer can send"
         );
         ensure!(
-            (member.ip_versions).is_none_or(|versions| supports_address(versions, address.ip())),
+            (member.ip_versions).is_none_or(|versions| versions.supports_address(address.ip())),
             "node {id} has the address {address}, but not its IP version"
         );
     }

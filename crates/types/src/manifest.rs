@@ -9,7 +9,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -130,6 +130,20 @@ pub enum IpVersions {
     Both,
 }
 
+impl IpVersions {
+    pub fn from_address(address: IpAddr) -> Self {
+        if address.to_canonical().is_ipv4() {
+            Self::Ipv4
+        } else {
+            Self::Ipv6
+        }
+    }
+
+    pub fn supports_address(self, address: IpAddr) -> bool {
+        self == Self::Both || self == Self::from_address(address)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub id: NodeId,
@@ -152,6 +166,13 @@ pub struct Member {
 }
 
 impl Member {
+    /// Returns `None` for a node that has no address and states no versions.
+    pub fn find_ip_versions(&self) -> Option<IpVersions> {
+        (self.ip_versions).or(self
+            .address
+            .map(|address| IpVersions::from_address(address.ip())))
+    }
+
     pub fn new(
         id: NodeId,
         keys: PublicKeys,

@@ -23,7 +23,7 @@ impl Endpoint {
 
     /// Whether this node can start the handshake of a link to `peer`.
     pub(super) fn can_connect_to(self, peer: Self) -> bool {
-        (peer.address).is_some_and(|address| supports_address(self.versions, address))
+        (peer.address).is_some_and(|address| self.versions.supports_address(address))
     }
 
     pub fn can_link_to(self, peer: Self) -> bool {
@@ -40,22 +40,13 @@ impl Endpoint {
     }
 }
 
-fn get_version(address: IpAddr) -> IpVersions {
-    if address.to_canonical().is_ipv4() {
-        IpVersions::Ipv4
-    } else {
-        IpVersions::Ipv6
-    }
-}
-
-pub(crate) fn supports_address(versions: IpVersions, address: IpAddr) -> bool {
-    versions == IpVersions::Both || versions == get_version(address)
-}
-
 /// Returns one per member. `members` must be the whole fleet.
 pub fn list_endpoints(members: &[Member]) -> Vec<Endpoint> {
     let get_address = |member: &Member| Some(member.address?.ip());
-    let versions = members.iter().filter_map(get_address).map(get_version);
+    let versions = members
+        .iter()
+        .filter_map(get_address)
+        .map(IpVersions::from_address);
     let ipv6_count = (versions.clone().filter(|other| *other == IpVersions::Ipv6)).count();
     let usual_version = if 2 * ipv6_count > versions.count() {
         IpVersions::Ipv6
@@ -64,9 +55,7 @@ pub fn list_endpoints(members: &[Member]) -> Vec<Endpoint> {
     };
     let build_endpoint = |member: &Member| Endpoint {
         address: get_address(member),
-        versions: (member.ip_versions)
-            .or(get_address(member).map(get_version))
-            .unwrap_or(usual_version),
+        versions: member.find_ip_versions().unwrap_or(usual_version),
     };
     members.iter().map(build_endpoint).collect()
 }
