@@ -115,7 +115,13 @@ fn format_mesh(mesh: &MeshStatus, summary: &MeshSummary) -> Vec<String> {
 fn format_link(link: &FaultyLink) -> String {
     let ends = format!("{}-{}", link.node_a, link.node_b);
     let duration = (link.down_s).map_or(String::new(), |down_s| format!(" for {down_s} s"));
-    format!("{ends:15} {}{duration}", get_variant_name(link.state))
+    let limit = (link.max_datagram_length).map_or(String::new(), |length| {
+        format!(", small MTU: datagrams of at most {length} bytes")
+    });
+    format!(
+        "{ends:15} {}{duration}{limit}",
+        get_variant_name(link.state)
+    )
 }
 
 fn format_site(site: &WeakSite) -> String {

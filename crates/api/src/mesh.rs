@@ -13,7 +13,7 @@ pub struct MeshSummary {
     pub link_count: u32,
     /// Those that both ends report as down for at least 10 s.
     pub dead_link_count: u32,
-    /// Those that work, but have failed 4 times within 5 minutes.
+    /// Those that work, but have failed 4 times within 5 minutes or drop long datagrams.
     pub degraded_link_count: u32,
     /// Sites with only one link that is not dead and leads to a reachable node.
     pub single_link_site_count: u32,
@@ -51,6 +51,8 @@ pub struct FaultyLink {
     pub state: LinkState,
     /// For how long a dead link has been down, as far as one of its ends has been running.
     pub down_s: Option<u32>,
+    /// The length in bytes of the longest datagram that an end sends, if the path drops longer ones, as a small MTU does.
+    pub max_datagram_length: Option<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,4 +1,4 @@
-//! Which of a node's links are dead or keep failing.
+//! Which of a node's links are dead, keep failing or drop long datagrams.
 
 use nexbridge_types::{Instant, NodeId};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,10 @@ pub enum LinkCondition {
     Down {
         duration_s: u32,
     },
+    /// The path drops longer datagrams, so the reporter sends them in fragments.
+    SmallMtu {
+        max_datagram_length: u16,
+    },
 }
 
 /// One end's report of a link.
@@ -33,6 +37,7 @@ struct LinkRecord {
     down_since: Option<Instant>,
     /// The newest failures of the session, oldest first.
     failure_times: [Option<Instant>; DEGRADED_FAILURE_COUNT],
+    max_datagram_length: Option<u16>,
 }
 
 /// Has a record for each neighbor in the manifest.
@@ -47,6 +52,7 @@ impl LinkMonitor {
             let record = old_records.remove(&peer).unwrap_or(LinkRecord {
                 down_since: Some(now),
                 failure_times: Default::default(),
+                max_datagram_length: None,
             });
             self.0.insert(peer, record);
         }
@@ -57,6 +63,7 @@ impl LinkMonitor {
             record.down_since = None;
             if is_new_session {
                 record.failure_times = Default::default();
+                record.max_datagram_length = None;
             }
         }
     }
@@ -68,6 +75,12 @@ impl LinkMonitor {
             record.down_since = Some(now);
             record.failure_times.rotate_left(1);
             record.failure_times[DEGRADED_FAILURE_COUNT - 1] = Some(now);
+        }
+    }
+
+    pub fn set_path_limit(&mut self, peer: NodeId, max_datagram_length: Option<u16>) {
+        if let Some(record) = self.0.get_mut(&peer) {
+            record.max_datagram_length = max_datagram_length;
         }
     }
 
@@ -90,6 +103,11 @@ impl LinkRecord {
         {
             let duration_s = u32::try_from((now - since).as_secs()).unwrap_or(u32::MAX);
             return Some(LinkCondition::Down { duration_s });
+        }
+        if let Some(max_datagram_length) = self.max_datagram_length {
+            return Some(LinkCondition::SmallMtu {
+                max_datagram_length,
+            });
         }
         let is_degraded = self.failure_times[0].is_some_and(|time| now - time < FAILURE_WINDOW);
         is_degraded.then_some(LinkCondition::Degraded)
@@ -122,6 +140,21 @@ mod tests {
         assert_eq!(get_condition(&monitor, 12), Some(expected));
         monitor.set_peers(Instant(13_000_000), []);
         assert_eq!(get_condition(&monitor, 13), None);
+    }
+
+    #[test]
+    fn small_mtu_is_reported_until_the_session_ends() {
+        let mut monitor = LinkMonitor::default();
+        monitor.set_peers(Instant(0), [PEER]);
+        monitor.handle_link_up(PEER, true);
+        monitor.set_path_limit(PEER, Some(660));
+        interrupt_link(&mut monitor, 1, false);
+        let expected = LinkCondition::SmallMtu {
+            max_datagram_length: 660,
+        };
+        assert_eq!(get_condition(&monitor, 2), Some(expected));
+        interrupt_link(&mut monitor, 3, true);
+        assert_eq!(get_condition(&monitor, 4), None);
     }
 
     #[test]

@@ -317,6 +317,10 @@ impl Service for MembershipService {
                     .down_since
                     .get_or_insert(now);
             }
+            &ServiceEvent::PathLimit {
+                peer,
+                max_datagram_length,
+            } => self.links.set_path_limit(peer, max_datagram_length),
             ServiceEvent::Message { peer, payload } => {
                 if let Ok(message) = postcard::from_bytes(payload) {
                     self.handle_message(now, *peer, message);

@@ -210,6 +210,11 @@ pub enum ServiceEvent {
     LinkDown {
         peer: NodeId,
     },
+    /// For [`Channel::Membership`]: the path drops datagrams above this length in bytes, or no longer does. A new session has no limit.
+    PathLimit {
+        peer: NodeId,
+        max_datagram_length: Option<u16>,
+    },
     /// An authenticated message on the service's own channel.
     Message {
         peer: NodeId,

@@ -392,7 +392,7 @@ fn list_gauges(
         ),
         (
             "degraded_links",
-            "Working links that have failed 4 times within 5 minutes",
+            "Working links that have failed 4 times within 5 minutes or drop long datagrams",
             status.mesh.map(|mesh| mesh.degraded_link_count.into()),
         ),
         (

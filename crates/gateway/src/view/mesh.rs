@@ -155,11 +155,11 @@ pub fn find_stranding_alarm(summary: &MeshSummary) -> Option<Alarm> {
     })
 }
 
-/// Returns each link with its state and, if it is dead, the seconds since it has worked.
+/// Returns each link with its state and, if it is faulty, the worse condition of its ends.
 fn classify_links(
     manifest_links: &[(NodeId, NodeId)],
     survey: &MeshSurvey,
-) -> Vec<(Link, LinkState, Option<u32>)> {
+) -> Vec<(Link, LinkState, Option<LinkCondition>)> {
     let sites = HashSet::<_>::from_iter(survey.reachable_sites.iter().copied());
     let is_reachable = |id: NodeId| match id.get_gateway_index() {
         Some(index) => survey.reachable_gateways.contains_index(index),
@@ -178,9 +178,21 @@ fn classify_links(
             [
                 Some(LinkCondition::Down { duration_s: a_s }),
                 Some(LinkCondition::Down { duration_s: b_s }),
-            ] => (link, LinkState::Dead, Some(a_s.max(b_s))),
-            ends if ends.contains(&Some(LinkCondition::Degraded)) => {
-                (link, LinkState::Degraded, None)
+            ] => {
+                let duration_s = a_s.max(b_s);
+                (
+                    link,
+                    LinkState::Dead,
+                    Some(LinkCondition::Down { duration_s }),
+                )
+            }
+            [Some(condition @ LinkCondition::SmallMtu { .. }), _]
+            | [
+                _,
+                Some(condition @ (LinkCondition::SmallMtu { .. } | LinkCondition::Degraded)),
+            ]
+            | [Some(condition @ LinkCondition::Degraded), _] => {
+                (link, LinkState::Degraded, Some(condition))
             }
             _ => (link, LinkState::Working, None),
         }
@@ -188,7 +200,10 @@ fn classify_links(
     manifest_links.iter().map(classify_link).collect()
 }
 
-fn build_status(links: &[(Link, LinkState, Option<u32>)], sites: &[NodeId]) -> Result<MeshStatus> {
+fn build_status(
+    links: &[(Link, LinkState, Option<LinkCondition>)],
+    sites: &[NodeId],
+) -> Result<MeshStatus> {
     let usable_links = Vec::from_iter(
         (links.iter()).filter_map(|(link, state, _)| state.is_usable().then_some(*link)),
     );
@@ -229,11 +244,20 @@ fn build_status(links: &[(Link, LinkState, Option<u32>)], sites: &[NodeId]) -> R
 
     let faulty_links = list_links(LinkState::Dead).chain(list_links(LinkState::Degraded));
     let mut faulty_links =
-        Vec::from_iter(faulty_links.map(|&((a, b), state, down_s)| FaultyLink {
+        Vec::from_iter(faulty_links.map(|&((a, b), state, condition)| FaultyLink {
             node_a: a.to_string(),
             node_b: b.to_string(),
             state,
-            down_s,
+            down_s: match condition {
+                Some(LinkCondition::Down { duration_s }) => Some(duration_s),
+                _ => None,
+            },
+            max_datagram_length: match condition {
+                Some(LinkCondition::SmallMtu {
+                    max_datagram_length,
+                }) => Some(max_datagram_length),
+                _ => None,
+            },
         }));
     faulty_links.sort_by_key(|link| Reverse(link.down_s));
     let dead_link_count = list_links(LinkState::Dead).count();
@@ -346,6 +370,29 @@ mod tests {
         let limited = mesh.get_status(0.0, &[], 1);
         assert_eq!((limited.weak_site_count, limited.weak_sites.len()), (4, 1));
         assert_eq!(limited.faulty_links[0].down_s, Some(40));
+    }
+
+    #[test]
+    fn small_mtu_at_either_end_degrades_a_link() {
+        let small_mtu = LinkCondition::SmallMtu {
+            max_datagram_length: 660,
+        };
+        for (reporter, peer) in [(1, 2), (2, 1)] {
+            let mut mesh = LiveMesh::default();
+            let faults = [
+                (reporter, peer, small_mtu),
+                (peer, reporter, LinkCondition::Degraded),
+            ];
+            apply_faults(&mut mesh, None, &faults);
+            let expected = FaultyLink {
+                node_a: "1".into(),
+                node_b: "2".into(),
+                state: LinkState::Degraded,
+                down_s: None,
+                max_datagram_length: Some(660),
+            };
+            assert_eq!(mesh.get_status(0.0, &[], 9).faulty_links, [expected]);
+        }
     }
 
     #[test]

@@ -310,6 +310,7 @@ impl Node {
             }
         }
         if std::mem::replace(&mut self.up_links[link_index], is_up) == is_up {
+            self.report_path_limit(link_index);
             return;
         }
         self.record_silence(now, link_index);
@@ -332,6 +333,21 @@ impl Node {
             self.events
                 .push_back((None, ServiceEvent::LinkDown { peer }));
             self.report_link_failure(now, link_index);
+        }
+    }
+
+    fn report_path_limit(&mut self, link_index: usize) {
+        let neighbor = &mut self.neighbors[link_index];
+        let max_datagram_length =
+            (neighbor.link.get_max_datagram_length()).map(|length| length as u16);
+        if !neighbor.is_new_session && neighbor.reported_path_limit != max_datagram_length {
+            neighbor.reported_path_limit = max_datagram_length;
+            let peer = neighbor.link.peer.id;
+            let event = ServiceEvent::PathLimit {
+                peer,
+                max_datagram_length,
+            };
+            self.events.push_back((Some(Channel::Membership), event));
         }
     }
 

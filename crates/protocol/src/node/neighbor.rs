@@ -28,6 +28,8 @@ pub struct Neighbor {
     discarded_segment: Option<(Channel, u16)>,
     /// Whether the next `LinkUp` is the first of a session.
     pub is_new_session: bool,
+    /// That of the newest `PathLimit` of this session.
+    pub reported_path_limit: Option<u16>,
     /// The manifest no longer lists the peer. The link stays down until another one takes its index.
     pub is_removed: bool,
 }
@@ -42,6 +44,7 @@ impl Neighbor {
             streams: Vec::new(),
             discarded_segment: None,
             is_new_session: true,
+            reported_path_limit: None,
             is_removed: false,
         }
     }
@@ -51,6 +54,7 @@ impl Neighbor {
         self.streams.clear();
         self.discarded_segment = None;
         self.is_new_session = true;
+        self.reported_path_limit = None;
     }
 
     pub fn find_stream_mut(&mut self, channel: Channel) -> Option<&mut Stream> {

@@ -25,6 +25,7 @@ pub struct Observer {
     pub link_down_count: usize,
     pub new_session_count: usize,
     pub drained_count: usize,
+    pub path_limits: Vec<(NodeId, Option<u16>)>,
     pub output: Option<ServiceOutput>,
     pub payloads: Vec<Vec<u8>>,
 }
@@ -43,6 +44,10 @@ impl Service for Observer {
                 is_new_session: true,
                 ..
             } => self.new_session_count += 1,
+            &ServiceEvent::PathLimit {
+                peer,
+                max_datagram_length,
+            } => self.path_limits.push((peer, max_datagram_length)),
             ServiceEvent::Drained { .. } => self.drained_count += 1,
             ServiceEvent::Message { payload, .. } => self.payloads.push(payload.clone()),
             _ => {}

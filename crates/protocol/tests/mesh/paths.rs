@@ -1,7 +1,7 @@
 //! Paths that drop long datagrams or have a low rate.
 
 use crate::network::Network;
-use nexbridge_types::{NodeId, ServiceOutput};
+use nexbridge_types::{Channel, NodeId, ServiceOutput};
 use std::time::Duration;
 
 const SITE_COUNT: u32 = 10;
@@ -47,6 +47,19 @@ fn messages_cross_a_path_that_silently_drops_long_datagrams() {
         assert_eq!(link.unwrap().max_datagram_length, expected_length);
         assert_eq!(network.get_site_count(SITE), Some(SITE_COUNT));
     }
+}
+
+#[test]
+fn membership_service_learns_the_limit_of_a_path_and_its_expiry() {
+    let mut network = Network::start_dense(SITE_COUNT, 20);
+    network.hosts[SITE].observer.channel = Some(Channel::Membership);
+    network.machines[SITE].max_datagram_lengths = [Some(900); 2];
+    send_reliable(&mut network, SITE, NEIGHBOR, vec![0; 5_000]);
+    network.run_for(6.0);
+    network.machines[SITE].max_datagram_lengths = [None; 2];
+    network.run_for(600.0);
+    let expected = [Some(660), None].map(|length| (NodeId(NEIGHBOR as u32), length));
+    assert_eq!(network.hosts[SITE].observer.path_limits, expected);
 }
 
 /// The site usually receives about 30 kbit/s.
