@@ -1,8 +1,8 @@
 //! Asks the gateways which sites and links work, for the commands that choose links.
 
 use anyhow::{Context, Result};
-use nexbridge_api::Status;
 use nexbridge_api::mesh::LinkState;
+use nexbridge_api::{OutageCause, Status};
 use nexbridge_client::GatewayClient;
 use nexbridge_fleet::topology::LiveState;
 use nexbridge_types::{Manifest, NodeId};
@@ -26,6 +26,15 @@ pub fn fetch_live_state(manifest: &Manifest, client: &GatewayClient) -> Result<L
         .map(|member| member.id);
     let absent_sites =
         BTreeSet::from_iter((mesh.unreachable_site_ids.into_iter().map(NodeId)).chain(newer_sites));
+    let mut pending_sites = BTreeSet::new();
+    if best.pending_site_count > 0 {
+        let outages = client
+            .fetch_outages(indexes[best_index])?
+            .outages
+            .into_iter();
+        let pending = outages.filter(|outage| outage.cause == OutageCause::Pending);
+        pending_sites.extend(pending.map(|outage| NodeId(outage.site_id)));
+    }
 
     // A site may reach only some of the gateways.
     let mut stranded_ids = mesh.stranded_site_ids;
@@ -48,6 +57,7 @@ pub fn fetch_live_state(manifest: &Manifest, client: &GatewayClient) -> Result<L
     });
     Ok(LiveState {
         stranded_sites: &absent_sites & &stranded_ids.into_iter().map(NodeId).collect(),
+        pending_sites: &absent_sites & &pending_sites,
         absent_sites,
         dead_links: dead_links.collect::<Result<_>>()?,
         excluded_sites: excluded_ids.map(NodeId).collect(),

@@ -3,7 +3,7 @@
 use super::change::{ChangeOptions, commit_live_change, load_live_state, publish_signed_revisions};
 use super::format_list;
 use super::live_state::fetch_live_state;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::{Change, LinkChanges, plan_repair};
@@ -28,6 +28,9 @@ pub struct Arguments {
     /// Replace all links between sites with those of a links.csv
     #[arg(long, group = "changes", value_name = "FILE", conflicts_with_all = ["add", "remove"])]
     links: Option<PathBuf>,
+    /// Remove the links of stopped sites too, although their neighbors hold their key shares
+    #[arg(long, conflicts_with = "repair")]
+    force: bool,
     /// Check and list the changes, and sign nothing
     #[arg(long)]
     dry_run: bool,
@@ -51,13 +54,25 @@ pub fn run(arguments: Arguments) -> Result<()> {
         plan_live_repair(&mut authority, options)?
     } else {
         load_live_state(&mut authority, options)?;
-        match &arguments.links {
+        let mut changes = match &arguments.links {
             Some(path) => compare_links(authority.get_manifest(), path)?,
             None => LinkChanges {
                 added: BTreeSet::from_iter(arguments.add),
                 removed: BTreeSet::from_iter(arguments.remove),
             },
+        };
+        let losses = changes.list_key_share_losses(authority.get_live_state());
+        if !losses.is_empty() && !arguments.force {
+            let reason = format!(
+                "links of stopped sites, whose neighbors hold their key shares: {}. A site that has also lost its disk and \
+                 its key needs every share to continue its bill. Repeat the command once those sites run, or pass --force",
+                format_list(losses.iter().map(|(a, b)| format!("{a}-{b}")))
+            );
+            ensure!(arguments.links.is_some(), "cannot remove {reason}");
+            eprintln!("warning: keeping {reason}");
+            changes.removed.retain(|link| !losses.contains(link));
         }
+        changes
     };
     if changes.is_empty() {
         println!("No link is to change, so nothing was signed.");
@@ -91,8 +106,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// A running site gives its new neighbors replicas and key shares, but a stopped one cannot.
 fn warn_about_key_shares(changes: &LinkChanges, live: &LiveState) {
-    let links = changes.removed.iter().filter(|link| !link.1.is_gateway());
-    let ends = links.flat_map(|&(a, b)| [a, b]);
+    let ends = (changes.list_key_share_losses(live).into_iter()).flat_map(|(a, b)| [a, b]);
     let stopped_sites = BTreeSet::from_iter(ends.filter(|id| !live.is_running(*id)));
     if !stopped_sites.is_empty() {
         eprintln!(
@@ -109,7 +123,11 @@ fn plan_live_repair(authority: &mut Authority, options: &ChangeOptions) -> Resul
         &options.connection.create_client()?,
     )
     .context("a repair needs the state of the links")?;
-    let plan = plan_repair(authority.get_manifest(), &live)?;
+    let plan = plan_repair(
+        authority.get_manifest(),
+        &live,
+        &authority.read_former_links()?,
+    )?;
     if !plan.underconnected_sites.is_empty() {
         let sites = plan.underconnected_sites.iter();
         eprintln!(

@@ -1,7 +1,8 @@
 //! `nexbridge fleet retire`. A site loses its links only after it has settled all of its energy.
 
 use super::change::{ChangeOptions, commit_change};
-use anyhow::{Result, bail};
+use super::live_state::fetch_live_state;
+use anyhow::{Result, bail, ensure};
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::Change;
@@ -34,6 +35,17 @@ pub fn run(Arguments { id, force, options }: Arguments) -> Result<()> {
     let parameters = manifest.parameters.clone();
     if (is_removed || is_retiring && !force) && !options.no_publish {
         super::change::publish_signed_revisions(&mut authority, &options.connection)?;
+    }
+    if !is_removed && !id.is_gateway() && !force && !options.no_publish {
+        // Without an answer, the wait for the last receipt reports the cause.
+        let live = fetch_live_state(
+            authority.get_manifest(),
+            &options.connection.create_client()?,
+        );
+        ensure!(
+            !live.is_ok_and(|live| live.pending_sites.contains(&id) && !live.is_running(id)),
+            "site {id} is pending: it has never connected, so it files no last receipt; pass --force to remove it"
+        );
     }
     // Other changes must not wait for this one.
     drop(authority);

@@ -3,6 +3,7 @@
 use crate::harness::{RATINGS, TestFleet, assert_contains, wait_until};
 use nexbridge_api::mesh::MeshStatus;
 use nexbridge_api::{OutageCause, OutageList, Status};
+use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::host::{HostPlan, Program};
 use nexbridge_fleet::{ProcessSet, read_current_manifest};
 use nexbridge_types::{Manifest, NodeId};
@@ -137,7 +138,7 @@ fn repeated_relink_publishes_the_revision_that_no_gateway_has_accepted() {
 }
 
 #[test]
-fn relink_warns_that_a_stopped_site_loses_a_key_share() {
+fn relink_keeps_the_key_shares_of_a_stopped_site_unless_it_is_forced() {
     let fleet = TestFleet::create(5, "--gateways 1");
     fleet.run("fleet up");
     fleet.stop_process("0");
@@ -146,8 +147,50 @@ fn relink_warns_that_a_stopped_site_loses_a_key_share() {
     });
     // The gateway may not hold the command yet, and every site then counts as live.
     wait_until("the relink names site 0", || {
-        (fleet.run("fleet relink --remove 0-1 2-3 --dry-run")).contains("a key share: 1 (0).")
+        (fleet.run("fleet relink --remove 0-1 2-3 --dry-run --force"))
+            .contains("a key share: 1 (0).")
     });
+    wait_until("the removal is refused", || {
+        let mut command = fleet.build_command("fleet relink --remove 0-1 --dry-run");
+        let output = command.output().unwrap();
+        !output.status.success()
+            && String::from_utf8_lossy(&output.stderr).contains("key shares: 1 (0-1).")
+    });
+    let pairs = (0..5).flat_map(|a| (a + 1..5).map(move |b| (a, b)));
+    let rows = pairs.filter(|pair| ![(0, 1), (2, 3)].contains(pair));
+    let rows = String::from_iter(rows.map(|(a, b)| format!("{a},{b}\n")));
+    std::fs::write(fleet.get_path("new.csv"), format!("site_a,site_b\n{rows}")).unwrap();
+    wait_until("a file removes only the other link", || {
+        (fleet.run("fleet relink --links new.csv --dry-run")).contains("Remove:  2-3\n")
+    });
+}
+
+#[test]
+fn authority_lists_the_links_that_earlier_revisions_have_removed() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    for link in ["0-1", "2-3"] {
+        fleet.run(&format!("fleet relink --remove {link} --no-publish"));
+    }
+    let authority = Authority::open(&fleet.get_directory()).unwrap();
+    let expected = [(0, 1), (2, 3)].map(|(a, b)| (NodeId(a), NodeId(b)));
+    assert_eq!(authority.read_former_links().unwrap(), expected.into());
+}
+
+#[test]
+fn address_of_another_member_gives_a_warning() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    let address = read_manifest(&fleet).members[2].address.unwrap();
+    fleet.run(&format!(
+        "site init requests --id 7 --address {address} {RATINGS}"
+    ));
+    assert_contains(
+        &fleet.run("fleet add requests --no-publish"),
+        &["same address: 1 (7 and 2)"],
+    );
+    let output = fleet.run("fleet set-address 7 127.0.1.7:10000 --no-publish");
+    assert!(!output.contains("same address"), "{output}");
+    let command = format!("fleet set-address 1 {address} --no-publish");
+    assert_contains(&fleet.run(&command), &["same address: 1 (1 and 2)"]);
 }
 
 #[test]
@@ -209,6 +252,8 @@ fn any_of_many_new_sites_joins_and_the_others_are_pending() {
         &fleet.run("status"),
         &["Unreachable     0 of 8 sites", "47 more sites"],
     );
+
+    fleet.assert_refused("fleet retire 108", "site 108 is pending");
 
     // A gateway without its data tells a site that has failed from a pending one by the settlement log.
     owners.kill(&["107"]);

@@ -6,9 +6,11 @@ use crate::files::{read_manifest, read_secret_key, write_manifest, write_node_ma
 use crate::topology::LiveState;
 use crate::update::{MAX_UPDATE_LENGTH, ManifestUpdate, UpdateLog, encode_update};
 use anyhow::{Context, Result, bail, ensure};
+use nexbridge_tables::Link;
 use nexbridge_types::manifest::RevisionRecord;
 use nexbridge_types::{FleetTime, Manifest, NodeId, SecretKey, Signed};
 use rayon::prelude::*;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
@@ -111,6 +113,17 @@ impl Authority {
 
     pub fn get_live_state(&self) -> &LiveState {
         &self.live_state
+    }
+
+    /// Returns the links that any revision has removed.
+    pub fn read_former_links(&self) -> Result<BTreeSet<Link>> {
+        let parameters = &self.manifest.parameters;
+        let mut log = UpdateLog::new(get_log_path(&self.directory), parameters.authority_key);
+        let mut links = BTreeSet::new();
+        while let Some(update) = log.replay_next()? {
+            links.extend(update.into_update(parameters).removed_links);
+        }
+        Ok(links)
     }
 
     /// Like [`Self::commit_change_at`], with the wall clock in place of the fleet time.

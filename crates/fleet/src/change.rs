@@ -4,7 +4,8 @@ mod links;
 mod repair;
 
 pub use links::{
-    LinkChanges, list_overconnected_sites, list_unanchored_sites, list_underconnected_sites,
+    LinkChanges, list_overconnected_sites, list_shared_addresses, list_unanchored_sites,
+    list_underconnected_sites,
 };
 pub use repair::{RepairPlan, plan_repair};
 

@@ -43,7 +43,9 @@ fn build_report(manifest: &Manifest, live: &LiveState) -> TopologyReport {
 
 /// Returns the next revision, and the state once the stranded sites have used their new links.
 fn repair_mesh(manifest: &Manifest, live: &LiveState) -> (Manifest, LiveState) {
-    let changes = plan_repair(manifest, live).unwrap().changes;
+    let changes = plan_repair(manifest, live, &BTreeSet::new())
+        .unwrap()
+        .changes;
     let failed_links = manifest
         .links
         .iter()
@@ -96,7 +98,9 @@ fn repair_gives_every_running_site_working_links_within_the_degree_and_then_has_
                 "seed {seed}"
             );
         }
-        let changes = plan_repair(&repaired, &next_state).unwrap().changes;
+        let changes = plan_repair(&repaired, &next_state, &BTreeSet::new())
+            .unwrap()
+            .changes;
         assert_eq!(changes, LinkChanges::default(), "seed {seed}");
     }
 }
@@ -107,7 +111,7 @@ fn repair_keeps_a_dead_link_that_it_cannot_replace_and_those_of_an_excluded_site
         dead_links: build_links(&[(1, 2)]),
         ..LiveState::default()
     };
-    let plan = plan_repair(&build_manifest(5), &live).unwrap();
+    let plan = plan_repair(&build_manifest(5), &live, &BTreeSet::new()).unwrap();
     assert!(plan.changes.is_empty());
     assert_eq!(plan.underconnected_sites, [(NodeId(1), 3), (NodeId(2), 3)]);
 
@@ -118,31 +122,47 @@ fn repair_keeps_a_dead_link_that_it_cannot_replace_and_those_of_an_excluded_site
         excluded_sites: sites,
         ..LiveState::default()
     };
-    let LinkChanges { added, removed } = plan_repair(&manifest, &live).unwrap().changes;
+    let LinkChanges { added, removed } = plan_repair(&manifest, &live, &BTreeSet::new())
+        .unwrap()
+        .changes;
     assert!(added.union(&removed).all(|(a, b)| a.0 != 7 && b.0 != 7));
 }
 
 #[test]
-#[should_panic(expected = "which an earlier repair has found dead")]
-fn known_issue_repair_avoids_the_pairs_that_were_dead() {
+fn repair_avoids_the_pairs_that_were_dead_while_others_remain() {
     let (mut manifest, mut dead_pairs) = (build_manifest(12), BTreeSet::new());
     let site = NodeId(0);
-    // Site 0 has 11 possible peers, so four working ones remain.
-    for _ in 0..7 {
+    // Site 0 has 11 possible peers, so four working ones remain after 7 repairs.
+    for repair_index in 0..8 {
         let peer = list_link_peers(&manifest.links, site).next().unwrap();
-        dead_pairs.insert((site, peer));
         let live = LiveState {
             dead_links: [(site, peer)].into(),
             ..LiveState::default()
         };
-        manifest = repair_mesh(&manifest, &live).0;
-        for link in &manifest.links {
-            assert!(
-                !dead_pairs.contains(link) || live.dead_links.contains(link),
-                "the repair adds {link:?}, which an earlier repair has found dead"
-            );
-        }
+        let changes = plan_repair(&manifest, &live, &dead_pairs).unwrap().changes;
+        let has_former_link = !changes.added.is_disjoint(&dead_pairs);
+        assert_eq!(has_former_link, repair_index == 7, "{changes:?}");
+        dead_pairs.insert((site, peer));
+        manifest = (Change::Relink(changes).derive_live_manifest(&manifest, &live)).unwrap();
     }
+}
+
+#[test]
+fn only_links_between_sites_with_a_stopped_end_hold_key_shares_that_cannot_move() {
+    let live = LiveState {
+        absent_sites: [1, 2, 3].map(NodeId).into(),
+        stranded_sites: [NodeId(2)].into(),
+        pending_sites: [NodeId(3)].into(),
+        ..LiveState::default()
+    };
+    let mut removed = build_links(&[(0, 1), (1, 2), (1, 3), (1, 4), (0, 2), (0, 3), (0, 4)]);
+    removed.insert((NodeId(1), NodeId::from_gateway_index(0)));
+    let changes = LinkChanges {
+        removed,
+        ..LinkChanges::default()
+    };
+    let expected = build_links(&[(0, 1), (1, 2), (1, 4)]);
+    assert_eq!(changes.list_key_share_losses(&live), expected);
 }
 
 #[test]
@@ -300,7 +320,7 @@ fn large_repair_is_split_into_updates_that_fit_and_that_list_the_former_neighbor
         dead_links: manifest.links.iter().copied().step_by(10).collect(),
         ..LiveState::default()
     };
-    let parts = plan_repair(&manifest, &live)
+    let parts = plan_repair(&manifest, &live, &BTreeSet::new())
         .unwrap()
         .changes
         .split_into_revisions();

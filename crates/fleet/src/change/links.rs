@@ -8,7 +8,7 @@ use crate::topology::{LiveState, MAX_DEGREE, list_link_peers};
 use anyhow::{Result, bail, ensure};
 use nexbridge_tables::Link;
 use nexbridge_types::{Manifest, NodeId};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// An update lists both ends of each, at about 110 bytes and a host name.
 const MAX_CHANGED_LINK_COUNT: usize = 2_500;
@@ -23,6 +23,17 @@ pub struct LinkChanges {
 impl LinkChanges {
     pub fn is_empty(&self) -> bool {
         self.added.is_empty() && self.removed.is_empty()
+    }
+
+    /// Returns the removed links at whose one end a site holds a key share of a stopped site. Only a running site can give
+    /// its new neighbors shares, and a pending one has neither given nor taken any.
+    pub fn list_key_share_losses(&self, live: &LiveState) -> BTreeSet<Link> {
+        let links = self.removed.iter().copied().filter(|&(a, b)| {
+            !b.is_gateway()
+                && [a, b].iter().all(|id| !live.pending_sites.contains(id))
+                && [a, b].iter().any(|id| !live.is_running(*id))
+        });
+        links.collect()
     }
 
     /// Returns parts that fit one update each. All additions precede the removals.
@@ -75,6 +86,21 @@ pub fn list_unanchored_sites(old: &Manifest, new: &Manifest, live: &LiveState) -
         }
     }
     Vec::from_iter(sites)
+}
+
+/// Returns each member whose address is new in `new` and belongs to another member too, with one such member.
+pub fn list_shared_addresses(old: &Manifest, new: &Manifest) -> Vec<(NodeId, NodeId)> {
+    let (kept, changed): (Vec<_>, Vec<_>) = new.members.iter().partition(|member| {
+        (old.find_member(member.id)).is_some_and(|previous| previous.address == member.address)
+    });
+    let mut owners = BTreeMap::from_iter(
+        kept.iter()
+            .filter_map(|member| Some((member.address?, member.id))),
+    );
+    Vec::from_iter(changed.iter().filter_map(|member| {
+        let owner = *owners.entry(member.address?).or_insert(member.id);
+        (owner != member.id).then_some((member.id, owner))
+    }))
 }
 
 /// A site's vertex is its index in `manifest.members`.

@@ -19,7 +19,12 @@ pub struct RepairPlan {
 }
 
 /// An absent site keeps its links, because its neighbors hold the replicas that it may need when it returns.
-pub fn plan_repair(manifest: &Manifest, live: &LiveState) -> Result<RepairPlan> {
+/// Earlier revisions have removed `former_links`, which may still be dead, so any other pair is preferred.
+pub fn plan_repair(
+    manifest: &Manifest,
+    live: &LiveState,
+    former_links: &BTreeSet<Link>,
+) -> Result<RepairPlan> {
     let is_excluded = |id| live.excluded_sites.contains(&id);
     let impossible_links = list_impossible_links(manifest, &manifest.links);
     let failed_links = (manifest.links.iter().copied())
@@ -38,8 +43,13 @@ pub fn plan_repair(manifest: &Manifest, live: &LiveState) -> Result<RepairPlan> 
                 && !is_excluded(link.1)
         });
 
-    let mut editor =
-        repair_running_sites(manifest, live, &working_links, &other_links, &failed_links)?;
+    let mut editor = repair_running_sites(
+        manifest,
+        live,
+        &working_links,
+        &other_links,
+        [&failed_links, former_links],
+    )?;
     let graph = &editor.graph;
     let underconnected_sites = (graph.ids.iter().enumerate())
         .map(|(vertex, &id)| (id, graph.get_degree(vertex)))
@@ -56,6 +66,7 @@ pub fn plan_repair(manifest: &Manifest, live: &LiveState) -> Result<RepairPlan> 
     );
     editor.apply_live_state(live);
     editor.avoid_links(&failed_links);
+    editor.former_links.clone_from(former_links);
     let ids = editor.graph.ids.clone();
     let is_anchor = Vec::from_iter(
         ids.iter()
@@ -95,7 +106,7 @@ fn repair_running_sites(
     live: &LiveState,
     working_links: &[Link],
     other_links: &[Link],
-    failed_links: &BTreeSet<Link>,
+    [failed_links, former_links]: [&BTreeSet<Link>; 2],
 ) -> Result<MeshEditor> {
     let members = manifest.members.iter().map(|member| member.id);
     let (ids, endpoints): (Vec<_>, Vec<_>) = (members.zip(list_endpoints(&manifest.members)))
@@ -107,6 +118,7 @@ fn repair_running_sites(
     let mut editor = MeshEditor::new(graph, endpoints, manifest.parameters.revision);
     editor.apply_live_state(live);
     editor.avoid_links(failed_links);
+    editor.former_links.clone_from(former_links);
     editor.count_idle_links(other_links);
     let mut vertices = Vec::from_iter(0..editor.graph.ids.len());
     // Free links may be scarce, so the weakest sites choose first.

@@ -39,6 +39,8 @@ pub(crate) struct MeshEditor {
     sites: Vec<Site>,
     /// Pairs of vertices that get no link, in both orders.
     avoided_pairs: BTreeSet<(usize, usize)>,
+    /// Links that are added only for lack of others.
+    pub former_links: BTreeSet<Link>,
     degree_limit: usize,
     rng: ChaCha8Rng,
 }
@@ -56,6 +58,7 @@ impl MeshEditor {
             sites: Vec::from_iter((endpoints.into_iter().take(graph.ids.len())).map(build_site)),
             graph,
             avoided_pairs: BTreeSet::new(),
+            former_links: BTreeSet::new(),
             degree_limit: MAX_DEGREE,
             rng: ChaCha8Rng::seed_from_u64(seed),
         }
@@ -111,7 +114,7 @@ impl MeshEditor {
             && !self.avoided_pairs.contains(&(a, b))
     }
 
-    /// Adds the best of `candidates`: between live sites, without a suspect address, between different hosts, and then
+    /// Adds the best of `candidates`: between live sites, no former link, without a suspect address, between different hosts, and then
     /// with the lowest degrees.
     fn add_best_link(&mut self, candidates: impl IntoIterator<Item = (usize, usize)>) -> bool {
         let can_connect = |site: Site, peer: Site| {
@@ -123,8 +126,10 @@ impl MeshEditor {
             })
             .min_by_key(|&(a, b)| {
                 let (first, second) = (self.sites[a], self.sites[b]);
+                let link = (self.graph.ids[a.min(b)], self.graph.ids[a.max(b)]);
                 (
                     u8::from(first.is_absent) + u8::from(second.is_absent),
+                    self.former_links.contains(&link),
                     !can_connect(first, second) && !can_connect(second, first),
                     first.endpoint.address == second.endpoint.address,
                     self.count_links(a) + self.count_links(b),

@@ -11,6 +11,8 @@ pub struct LiveState {
     pub absent_sites: BTreeSet<NodeId>,
     /// The absent sites that are running, since they poll the gateways for a revision.
     pub stranded_sites: BTreeSet<NodeId>,
+    /// The absent sites that have never connected.
+    pub pending_sites: BTreeSet<NodeId>,
     /// Between live nodes, with the lower id first.
     pub dead_links: BTreeSet<Link>,
     /// An audit has cut them or one of their links off. No link of theirs is replaced.

@@ -467,9 +467,10 @@ fn neighbors_that_never_start_evict_no_key_shares() {
     assert_eq!(list_period_amounts(&fleet, 1).len(), 1);
 }
 
+/// `fleet relink` keeps such a link unless it is forced or no gateway answers. The neighbor's retirement removes it too.
 #[test]
 #[should_panic(expected = "the period has no amount")]
-fn known_issue_relink_of_an_absent_site_keeps_its_key_shares() {
+fn known_issue_absent_site_that_loses_a_neighbor_keeps_its_key_shares() {
     for is_link_removed in [false, true] {
         let mut fleet = Fleet::start();
         fleet.run_until(27.0);
