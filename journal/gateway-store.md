@@ -35,3 +35,21 @@ cache misses in hash maps and B-trees. For 100,000 sites that is 8.5 s on one th
 ## Since then
 
 [Segments](receipt-segments.md) have replaced the journal and the row cache, and [batches](batch-certificates.md) the single signatures.
+
+## 100,000 virtual sites, alternately
+
+One run of 100,000 real sites saved after 27 s, where `f77484fb` had taken 16 s on other machines. To tell a regression from a starved gateway, both builds ran
+`nexbridge-load --sites 100000 --interval 45 --kill-leader-after 9` alternately on one machine of 32 cores. Its host was quiet only during the first pair.
+
+| Run, in order | Time that the cores waited for the host (core-seconds) | Without a fault: median and slowest save (s); links matched | With the leader killed |
+|---|---|---|---|
+| `f77484fb` | 4 | Not kept | 34,295 sites unsaved after 45 s |
+| `d57b1d00` | 2 | **11.1, 13.3; 100%** | **13.1, 15.7; 100%** |
+| `f77484fb` | 815 | Not kept | 91,966 unsaved |
+| `d57b1d00` | 1,196 | Some unsaved after 45 s | 32.6, 42.1; 10.5% |
+| `f77484fb` | 1,511 | Not kept | All unsaved |
+| `d57b1d00` | 492 | 24.2, 27.0; 71% | 18.2, 20.4; 100% |
+
+With the leader killed, the newer build is ahead in every pair, and a gateway's CPU time in the quiet pair is the same, 16 to 17 s. So the rig shows no regression.
+With a seventh of the time stolen, it gives the figures of the slow real run, 24 s and 71% against 27 s and 76%. **At that size the gateways need cores of their own:** once receipts are late,
+sites repeat their requests, up to 7 times each, and add to the queue in which they wait. The rig omits the clearing, so it says nothing about the sites' side.
