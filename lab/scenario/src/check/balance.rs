@@ -8,6 +8,7 @@ use super::topology::{STOPPED, Segment};
 use super::{BalancePhase, DISPATCH_DEADLINE_S, Distribution, Figures, Rule, Run};
 use crate::Site;
 use nexbridge_types::manifest::Finish;
+use nexbridge_types::zone::Direction;
 use std::collections::BTreeMap;
 
 pub(crate) const BAND_POINTS: f64 = 2.0;
@@ -62,16 +63,19 @@ pub(super) fn check_balance(run: &Run, figures: &mut Figures) -> Vec<Rule> {
             period[0].start_s.max(active_s),
             period[period.len() - 1].end_s,
         );
-        let has_same_limits = |left: &Snapshot, right: &Snapshot| {
+        let is_same_period = |left: &Snapshot, right: &Snapshot| {
             run.get_cap_w(left.time_s) == run.get_cap_w(right.time_s)
-                && (run.envelopes.as_ref()).is_none_or(|envelopes| {
-                    !envelopes.has_change(left.time_s.next_up(), right.time_s + 1.0)
-                })
+                && !run.has_larger_envelope(left.time_s, right.time_s)
         };
-        for snapshots in snapshots
-            .chunk_by(has_same_limits)
-            .filter(|chunk| chunk.len() > 1)
-        {
+        // Envelopes that grow add a deadline of their own, and end no earlier one.
+        let approaches = snapshots.chunk_by(is_same_period).flat_map(|chunk| {
+            let start_indexes = (0..chunk.len() - 1).filter(|index| {
+                *index == 0
+                    || run.has_larger_envelope(chunk[*index].time_s, chunk[*index - 1].time_s)
+            });
+            start_indexes.map(|index| &chunk[index..])
+        });
+        for snapshots in approaches {
             // An island does not balance in a fleet with zones. Nor does it under a cap, whose end it may have missed.
             let must_balance = |group: &Group| {
                 group.holds_command
@@ -138,6 +142,17 @@ fn list_groups<'a>(
 }
 
 impl Run<'_> {
+    /// Whether any site is guaranteed a larger envelope at `time_s` than at `other_time_s`.
+    fn has_larger_envelope(&self, time_s: f64, other_time_s: f64) -> bool {
+        self.envelopes.as_ref().is_some_and(|envelopes| {
+            Direction::ALL.into_iter().any(|direction| {
+                let [powers_w, other_powers_w] = [time_s, other_time_s]
+                    .map(|time_s| envelopes.list_guaranteed_powers_w(direction, time_s));
+                std::iter::zip(powers_w, other_powers_w).any(|(power_w, other_w)| power_w > other_w)
+            })
+        })
+    }
+
     /// The lowest and the highest charge of the connected sites, in points relative to their mean.
     pub(crate) fn measure_connected_charge(&self, snapshot: &Snapshot) -> Option<(f64, f64)> {
         let mut groups = list_groups(

@@ -4,7 +4,6 @@
 //! connected sites can deliver at most the maximum flow of the tree.
 
 use super::conditions::{compute_overshoot_share, compute_stop_time_s};
-use super::samples::slice_by_time;
 use super::topology::Topology;
 use crate::{LimitChange, Scenario, Traces};
 use nexbridge_types::limit::LimitKind;
@@ -233,10 +232,5 @@ impl<'a> Envelopes<'a> {
         let reserve_w = f64::from(self.has_field_inverters)
             * (GAIN_RESERVE * envelope_w + OFFSET_RESERVE * rating_w);
         ((envelope_w * (1.0 - ROUNDING_SHARE) - reserve_w) / (1.0 + 2.0 * overshoot_share)).max(0.0)
-    }
-
-    /// Whether the operator has changed a limit in the interval.
-    pub fn has_change(&self, start_s: f64, end_s: f64) -> bool {
-        !slice_by_time(self.changes, start_s, end_s, |row| row.time_s).is_empty()
     }
 }

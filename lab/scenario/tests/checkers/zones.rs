@@ -121,3 +121,47 @@ fn fleet_must_deliver_what_its_zones_leave_of_the_command() {
         );
     }
 }
+
+/// Asserts that a fleet which needs minutes to balance misses its deadline, in spite of `change_traces`.
+#[track_caller]
+fn assert_late_balancing_fails(mut fleet: IdealFleet, change_traces: impl Fn(&mut Traces)) {
+    fleet.scenario.settings.duration_s = 130.0;
+    fleet.set_commands(&[(0.0, 0)]);
+    add_zones(&mut fleet, 1_000_000_000);
+    for (limit_fraction, expected) in [(1.0, Verdict::Pass), (0.02, Verdict::Fail)] {
+        fleet.limit_fraction = limit_fraction;
+        let mut traces = fleet.simulate();
+        change_traces(&mut traces);
+        assert_eq!(judge_rule(&fleet, &traces, "balance_time"), expected);
+    }
+}
+
+fn list_export_limits(limits_w: &[(f64, Option<i64>)]) -> Vec<LimitChange> {
+    let rows = limits_w.iter().map(|&(time_s, limit_w)| LimitChange {
+        time_s,
+        kind: LimitKind::Zone("inner".parse().unwrap(), Direction::Export),
+        power: limit_w.map(Power),
+    });
+    rows.collect()
+}
+
+#[test]
+fn balancing_has_a_deadline_once_the_envelopes_of_returned_sites_have_grown() {
+    let fleet = IdealFleet::with_fault(build_fault(FaultAction::Kill, 0..8, 2.0, 20.0));
+    assert_late_balancing_fails(fleet, |_| {});
+}
+
+#[test]
+fn balancing_has_a_deadline_once_a_raised_limit_has_taken_effect() {
+    assert_late_balancing_fails(IdealFleet::new(), |traces| {
+        traces.zone_limits = list_export_limits(&[(0.5, Some(0)), (10.0, None)]);
+    });
+}
+
+#[test]
+fn limit_that_cuts_no_envelope_does_not_restart_the_deadline_of_balancing() {
+    assert_late_balancing_fails(IdealFleet::new(), |traces| {
+        traces.zone_limits =
+            list_export_limits(&[(40.0, Some(900_000_000)), (80.0, Some(800_000_000))]);
+    });
+}
