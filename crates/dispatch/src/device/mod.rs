@@ -213,7 +213,7 @@ impl Device {
         }
     }
 
-    /// Makes every write 0 W, without a correction or a probe, until the next setpoint.
+    /// Makes every write 0 W, without a probe, until the next setpoint. Only an offset beyond `permitted_range` is corrected.
     pub(crate) fn handle_stop(&mut self) {
         self.is_stopped = true;
     }
@@ -491,11 +491,19 @@ impl Device {
     }
 
     fn compute_write_limits(&self, now: Instant) -> PowerRange {
-        let is_off = self.is_stopped || self.get_learned_limits().latch.is_some();
-        (self.get_level_percent(now).filter(|_| !is_off))
-            .map_or(PowerRange::from_point(0.0), |level| {
-                self.compute_limits(level, 0.0)
-            })
+        let is_latched = self.get_learned_limits().latch.is_some();
+        let Some(level) = self.get_level_percent(now).filter(|_| !is_latched) else {
+            return PowerRange::from_point(0.0);
+        };
+        let limits = self.compute_limits(level, 0.0);
+        if !self.is_stopped {
+            return limits;
+        }
+        // A cable's limit may have no room for the commissioned offset.
+        let setpoint = self.profile.map_or(0.0, |profile| {
+            (self.permitted_range.clamp(profile.offset_w) - profile.offset_w) / profile.gain
+        });
+        PowerRange::from_point(limits.clamp(setpoint))
     }
 
     /// Returns the setpoints within the ratings, the device's reported limits and the owner's, that the

@@ -542,3 +542,19 @@ fn ideal_inverter_without_a_profile_stays_within_the_least_tolerance_at_its_rati
         }
     }
 }
+
+#[test]
+fn stopped_site_cancels_only_an_offset_that_exceeds_its_envelope() {
+    // The offset is 3 kW.
+    for (highest, expected_w) in [(RATING, 2_990.0..3_010.0), (0.0, -1_000.0..1_000.0)] {
+        let mut bench = Bench::commission(FAST);
+        bench.device.permitted_range = crate::limits::PowerRange {
+            lowest: -RATING,
+            highest,
+        };
+        bench.device.handle_stop();
+        bench.run(5.0);
+        let power_w = bench.get_power();
+        assert!(expected_w.contains(&power_w), "{power_w} of {highest} W");
+    }
+}
