@@ -47,7 +47,7 @@ pub use mean::{MeanOrigin, RatioMean};
 pub use meter::READING_AGE;
 pub use offer::{
     CIRCULATION_LANES, FleetTotals, KNOT_COUNT, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE,
-    STATUS_LANES, UNBALANCED_COUNT_LANE, list_lane_indexes,
+    STATUS_LANES, UNBALANCED_COUNT_LANE, ZONE_POWER_LANES, list_lane_indexes,
 };
 pub use quantity::OfferQuantity;
 pub use recovery::{RoundedMean, round_mean_percent};
@@ -56,7 +56,7 @@ pub use sustain::{compute_noise_bound, discount_sustainable_power};
 pub use timing::LeaseTimes;
 pub use timing::{INSTANT_MARGIN, LeaseTiming, MAX_TRANSIENT};
 pub use topic::Topic;
-pub use zone::ZoneLimiter;
+pub use zone::{WITHHELD_LANE_VALUE, ZoneLimiter};
 
 /// A power of 1 W per Wh of capacity moves the charge level by one point in this time.
 const SECONDS_PER_POINT_AT_1C: f64 = 36.0;

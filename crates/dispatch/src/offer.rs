@@ -103,11 +103,23 @@ define_lanes! {
 define_lanes! {
     first = TOPIC_LANES[0];
     /// `METERED_POWER_LANE` again, for each queried zone that contains the site.
-    pub(crate) ZONE_POWER_LANES[nexbridge_types::zone::QUERIED_ZONE_COUNT];
+    pub ZONE_POWER_LANES[nexbridge_types::zone::QUERIED_ZONE_COUNT];
     /// Counts the unbalanced sites whose envelope toward the mean is below their rating.
     pub(crate) RESTRICTED_COUNT_LANE;
     end = ZONE_LANES_END
 }
+// The same while the announcement suspends the envelopes, and so queries no zone.
+define_lanes! {
+    first = ZONE_POWER_LANES[0];
+    /// Counts the sites whose processes have known the plan in force at some time.
+    pub(crate) SYNCED_COUNT_LANE;
+    /// The bits of such gateways.
+    pub(crate) SYNCED_GATEWAY_LANE;
+    /// Counts the sites whose batteries are idle, or that have no zone.
+    pub(crate) IDLE_COUNT_LANE;
+    end = SUSPENDED_LANES_END
+}
+const _: () = assert!(SUSPENDED_LANES_END <= RESTRICTED_COUNT_LANE);
 const _: () = assert!(ZONE_LANES_END <= TOPIC_LANES[0] + TOPIC_LANES.len());
 /// For the privacy audit: the lanes that only a cap fills. The last one is an energy.
 pub const CIRCULATION_LANES: [usize; 7] = [

@@ -7,14 +7,17 @@ use crate::circulation::{compute_gain_reserve, compute_stoppable_power};
 use crate::device::Device;
 use crate::limits::PowerRange;
 use crate::offer::*;
-use nexbridge_types::Power;
 use nexbridge_types::zone::{MAX_STOP_TIME, ZoneGrant, ZoneId, ZoneQuery, ZoneSums};
+use nexbridge_types::{GatewaySet, Instant, Power};
 use std::collections::VecDeque;
 
 /// Gateways void a plan within seconds of the next.
 const MAX_GRANT_COUNT: usize = 16;
 /// Commissioning measures an inverter's offset to within this share of the noise of one reading.
 const OFFSET_NOISE_SHARE: f64 = 0.5;
+
+/// Replaces the zones' powers in a result. No sum of powers reaches it, by the choice of the [`LaneUnit`].
+pub const WITHHELD_LANE_VALUE: i32 = i32::MIN;
 
 /// What a site knows of its envelopes, while the fleet has zones.
 pub struct ZoneLimiter {
@@ -24,6 +27,8 @@ pub struct ZoneLimiter {
     required_version: u64,
     /// Whether the newest announcement of a gateway majority permits no envelope.
     is_suspended: bool,
+    /// Whether this process has had a plan that a gateway majority has permitted.
+    is_synced: bool,
 }
 
 impl ZoneLimiter {
@@ -38,6 +43,7 @@ impl ZoneLimiter {
             grants: VecDeque::from([grant]),
             required_version: 0,
             is_suspended: false,
+            is_synced: false,
         }
     }
 
@@ -52,6 +58,8 @@ impl ZoneLimiter {
     pub fn handle_query(&mut self, query: &ZoneQuery) {
         self.required_version = self.required_version.max(query.required_version);
         self.is_suspended = query.is_suspended;
+        self.is_synced |=
+            !query.is_suspended && self.get_newest_grant().version >= self.required_version;
         self.remove_void_grants();
     }
 
@@ -100,6 +108,7 @@ impl ZoneLimiter {
     /// Writes the lanes of [`crate::Topic::ZONES`] into an `offer` that has all others. `distance` is from the mean.
     pub(crate) fn write_topic_lanes(
         &self,
+        now: Instant,
         offer: &mut Offer,
         query: &ZoneQuery,
         distance: f64,
@@ -109,6 +118,11 @@ impl ZoneLimiter {
         for (lane, id) in ZONE_POWER_LANES.into_iter().zip(query.zone_ids) {
             let is_member = id.is_some_and(|id: ZoneId| path.contains(&id));
             offer.lanes[lane] = i32::from(is_member) * offer.lanes[METERED_POWER_LANE];
+        }
+        if query.is_suspended {
+            offer.lanes[SYNCED_COUNT_LANE] = self.is_synced.into();
+            let has_zone = self.get_newest_grant().envelope.is_some();
+            offer.lanes[IDLE_COUNT_LANE] = (!has_zone || device.is_idle(now)).into();
         }
         let nameplate = device.get_nameplate();
         let rating = if distance > 0.0 {
@@ -122,10 +136,28 @@ impl ZoneLimiter {
     }
 }
 
+impl Offer {
+    /// Completes the offer of the `gateway` for an epoch with [`crate::Topic::ZONES`] whose query is suspended.
+    pub fn write_synced_gateway(&mut self, gateway: GatewaySet) {
+        self.lanes[SYNCED_GATEWAY_LANE] = gateway.0.into();
+    }
+}
+
 impl FleetTotals {
+    /// Keeps the zones' powers of an epoch with [`crate::Topic::ZONES`] from all nodes that get its result.
+    pub fn withhold_zone_powers(&mut self) {
+        for lane in ZONE_POWER_LANES {
+            self.lanes[lane] = WITHHELD_LANE_VALUE;
+        }
+    }
+
     pub(crate) fn build_zone_sums(&self) -> Option<ZoneSums> {
         (self.topic == crate::Topic::ZONES).then(|| ZoneSums {
-            powers: ZONE_POWER_LANES.map(|lane| Power(self.unit.decode(self.lanes[lane]))),
+            powers: (self.lanes[ZONE_POWER_LANES[0]] != WITHHELD_LANE_VALUE)
+                .then(|| ZONE_POWER_LANES.map(|lane| Power(self.unit.decode(self.lanes[lane])))),
+            synced_site_count: self.lanes[SYNCED_COUNT_LANE].max(0) as u32,
+            idle_site_count: self.lanes[IDLE_COUNT_LANE].max(0) as u32,
+            synced_gateways: GatewaySet(self.lanes[SYNCED_GATEWAY_LANE] as u16),
             restricted_site_count: self.lanes[RESTRICTED_COUNT_LANE].max(0) as u32,
         })
     }

@@ -1,9 +1,9 @@
 //! The part of the zones' limits that the epochs carry: announcements void old envelopes, and name the zones to sum.
 
 use crate::command::Command;
-use nexbridge_dispatch::{Controller, Topic, ZoneLimiter};
+use nexbridge_dispatch::{Controller, FleetTotals, Offer, Topic, ZoneLimiter};
 use nexbridge_types::zone::{ZoneGrant, ZoneQuery, ZoneSchedule};
-use nexbridge_types::{Instant, NodeManifest};
+use nexbridge_types::{GatewaySet, Instant, NodeId, NodeManifest};
 
 /// What a gateway states about the zones in its announcements.
 #[derive(Default)]
@@ -29,6 +29,34 @@ impl ZoneAnnouncer {
             }
         }
         query
+    }
+
+    /// Completes the `offer` of the node `id` for an epoch with `topic` and `query`.
+    pub fn complete_offer(
+        &self,
+        offer: &mut Offer,
+        id: NodeId,
+        (topic, query): (Topic, Option<&ZoneQuery>),
+    ) {
+        if self.schedule.is_synced
+            && topic == Topic::ZONES
+            && query.is_some_and(|query| query.is_suspended)
+        {
+            offer.write_synced_gateway(GatewaySet::from_iter([id]));
+        }
+    }
+
+    /// Withholds the zones' powers from the `totals` of an own epoch with `query`, if sites have failed since those
+    /// zones were selected.
+    pub fn redact_totals(&self, totals: &mut FleetTotals, query: Option<&ZoneQuery>) {
+        let schedule = &self.schedule;
+        let mut ids = query.iter().flat_map(|query| query.zone_ids).flatten();
+        if ids.any(|id| {
+            totals.get_site_count() < schedule.min_site_count
+                || schedule.reported_ids.binary_search(&id).is_err()
+        }) {
+            totals.withhold_zone_powers();
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The tree of zones, each of which bounds the net power of its sites.
 
-use crate::{Instant, MeshTime, NodeId, Power};
+use crate::{GatewaySet, Instant, MeshTime, NodeId, Power};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -219,8 +219,12 @@ pub struct ZoneSchedule {
     pub required_version: u64,
     /// Until then no other gateway can have issued a plan that conflicts with those that this one knows.
     pub valid_until: Instant,
+    /// Whether this process has known the plan in force at some time.
+    pub is_synced: bool,
     /// The zones whose powers show no site's, sorted.
     pub reported_ids: Arc<[ZoneId]>,
+    /// In a total with fewer sites, the power of such a zone may show a site's.
+    pub min_site_count: u32,
 }
 
 /// What a gateway's announcement states about the zones.
@@ -244,8 +248,13 @@ pub struct ZoneEpoch {
 /// What an epoch has summed about the zones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ZoneSums {
-    /// The metered powers of the query's `zone_ids`.
-    pub powers: [Power; QUERIED_ZONE_COUNT],
+    /// The metered powers of the query's `zone_ids`. `None` if the initiator has withheld them.
+    pub powers: Option<[Power; QUERIED_ZONE_COUNT]>,
+    /// Only for a query that `is_suspended`: the nodes whose processes have known the plan in force at some time.
+    pub synced_site_count: u32,
+    pub synced_gateways: GatewaySet,
+    /// Only for such a query: the sites whose batteries are idle, or that have no zone.
+    pub idle_site_count: u32,
     /// The unbalanced sites whose envelope toward the mean is below their rating.
     pub restricted_site_count: u32,
 }

@@ -9,7 +9,7 @@ use nexbridge_membership::{SiteReport, SiteState};
 use nexbridge_types::limit::{Limit, TermTracker};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::zone::{Zone, ZoneId, ZoneSchedule};
-use nexbridge_types::{Instant, Manifest, MeshTime, NodeId, Power, RoundReport};
+use nexbridge_types::{FleetParameters, Instant, Manifest, MeshTime, NodeId, Power, RoundReport};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -77,8 +77,6 @@ pub(crate) struct Planner {
     unknown_lease_end: Instant,
     /// Until then a site that has left its zone, or the fleet, may still deliver its envelope there.
     departures_end_at: Instant,
-    /// Whether the gateway has listed the sites in an earlier run.
-    has_run_before: bool,
     /// Whether both times have passed since the last gap.
     may_redistribute: bool,
     is_settled: bool,
@@ -114,8 +112,7 @@ impl PlannerHandle {
 
     /// Takes the seconds without writes after which each site's battery idled in the gateway's previous run.
     pub fn restore_timeouts(&self, timeouts_s: BTreeMap<u32, Option<u16>>) {
-        let mut planner = self.lock_planner();
-        (planner.has_run_before, planner.stored_timeouts_s) = (!timeouts_s.is_empty(), timeouts_s);
+        self.lock_planner().stored_timeouts_s = timeouts_s;
     }
 
     /// Takes each list of a census.
@@ -131,12 +128,6 @@ impl PlannerHandle {
     /// Returns, by direction, whether any site's envelope is below its rating.
     pub fn get_restrictions(&self) -> [bool; 2] {
         self.lock_planner().is_restricted
-    }
-
-    /// Whether the power of the zone `id` that `report` has summed covers enough sites to be published.
-    pub fn may_publish_power(&self, id: ZoneId, report: &RoundReport) -> bool {
-        let planner = self.lock_planner();
-        planner.is_list_current(report) && planner.reported_ids.binary_search(&id).is_ok()
     }
 
     pub fn has_zone(&self, limit: &Limit) -> bool {
@@ -236,11 +227,6 @@ impl Planner {
         self.reported_ids = ids.into();
     }
 
-    /// Whether `report` counts about as many sites as the list from which the reported zones were selected.
-    fn is_list_current(&self, report: &RoundReport) -> bool {
-        report.site_count + MIN_REPORTED_SITE_COUNT / 3 >= self.listed_site_count
-    }
-
     pub fn set_manifest(&mut self, now: Instant, manifest: Arc<Manifest>) {
         let old = std::mem::replace(&mut self.layout, Layout::new(&manifest));
         let get_entry = |site: &crate::layout::LayoutSite| (site.id, site.revision);
@@ -314,10 +300,10 @@ impl Planner {
         let (report, _) = self.round.filter(|_| has_new_round)?;
         let parameters = &self.manifest.as_ref()?.parameters;
         let has_most_sites = report.site_count > parameters.site_count / 2;
-        let has_all_sites = report.site_count >= parameters.site_count;
+        let mut knows_all_envelopes = rules_out_unknown_envelopes(&report, parameters);
         if !parameters.has_zones {
             (self.has_gap, self.may_permit_void_plan) = (false, false);
-            self.schedule.valid_until = now + MAX_ROUND_GAP;
+            (self.schedule.valid_until, self.schedule.is_synced) = (now + MAX_ROUND_GAP, true);
             return Some((self.schedule.clone(), None));
         }
         if let Some(epoch) = report.zones.filter(|epoch| !epoch.query.is_suspended)
@@ -325,6 +311,8 @@ impl Planner {
         {
             self.require_version(epoch.query.required_version);
             self.may_permit_void_plan = false;
+            knows_all_envelopes |= (self.plan.as_ref())
+                .is_some_and(|plan| plan.header.version >= self.schedule.required_version);
         }
         let spread_time = compute_spread_time(&report);
         while let Some((_, version)) =
@@ -336,7 +324,7 @@ impl Planner {
             self.update_reported_ids();
         }
         let mut plan = None;
-        if now >= self.review_at || self.may_permit_void_plan && has_most_sites {
+        if now >= self.review_at || self.may_permit_void_plan && knows_all_envelopes {
             plan = self.review_claims(now, &report, has_most_sites);
             let is_idle = self.is_settled && self.may_redistribute;
             self.review_at = now
@@ -346,10 +334,8 @@ impl Planner {
                     REVIEW_PERIOD
                 };
         }
-        // Only with most sites has the gateway certainly heard of the envelopes that were raised during a gap.
-        // No node stores a plan, so after a restart of all nodes an absent site's inverter may hold any envelope.
-        let is_plan_lost = self.plan.is_none() && self.has_run_before && !has_all_sites;
-        self.has_gap &= !(has_most_sites && !is_plan_lost || self.may_redistribute);
+        // Otherwise the inverter of an absent site may hold any envelope, until the stop times have passed.
+        self.has_gap &= !(knows_all_envelopes || self.may_redistribute);
         let time = report.zones.map(|zones| zones.time);
         let plan = (plan.zip(time).zip(own_id.get_gateway_index()))
             .filter(|_| report.initiator == Some(own_id) && !self.has_gap)
@@ -359,12 +345,12 @@ impl Planner {
         {
             self.require_version(plan.header.version);
         }
-        self.schedule.valid_until = if self.has_gap || self.may_permit_void_plan {
-            now
-        } else {
-            now + MAX_ROUND_GAP
-        };
-        self.schedule.reported_ids = if self.is_list_current(&report) {
+        let is_valid = !self.has_gap && !self.may_permit_void_plan;
+        self.schedule.is_synced |= is_valid;
+        self.schedule.valid_until = now + MAX_ROUND_GAP * u32::from(is_valid);
+        self.schedule.min_site_count =
+            (self.listed_site_count).saturating_sub(MIN_REPORTED_SITE_COUNT / 3);
+        self.schedule.reported_ids = if report.site_count >= self.schedule.min_site_count {
             self.reported_ids.clone()
         } else {
             Arc::default()
@@ -568,6 +554,19 @@ impl Planner {
             sites.any(|(site, claim)| claim.granted[direction] < site.ratings[direction])
         });
     }
+}
+
+/// Whether a node in the round of `report` has the newest plan that has raised an envelope, or no battery uses any.
+///
+/// Such a plan is in use only under rounds with most sites and most gateways. No node stores it, so only those count
+/// toward an intersecting majority that have learned the plan in force since their restart.
+fn rules_out_unknown_envelopes(report: &RoundReport, parameters: &FleetParameters) -> bool {
+    let is_suspended = report.zones.is_some_and(|epoch| epoch.query.is_suspended);
+    (report.zone_sums.filter(|_| is_suspended)).is_some_and(|sums| {
+        sums.synced_site_count > parameters.site_count / 2
+            || sums.synced_gateways.is_majority_of(parameters.gateways)
+            || sums.idle_site_count >= parameters.site_count
+    })
 }
 
 fn compute_spread_time(report: &RoundReport) -> Duration {

@@ -231,7 +231,7 @@ impl Pair {
         self.now += Duration::from_millis(500);
         let query = ZoneQuery {
             required_version: 0,
-            is_suspended: false,
+            is_suspended: self.now >= self.schedule.valid_until,
             zone_ids: Default::default(),
         };
         let time = MeshTime(self.now.0 / 1_000);
@@ -240,6 +240,13 @@ impl Pair {
             holds_command: true,
             site_count: self.site_count,
             zones: Some(ZoneEpoch { time, query }),
+            zone_sums: Some(ZoneSums {
+                powers: None,
+                synced_site_count: 0,
+                synced_gateways: GatewaySet::default(),
+                idle_site_count: self.site_count,
+                restricted_site_count: 0,
+            }),
             ..RoundReport::default()
         };
         self.planner

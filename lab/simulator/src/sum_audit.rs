@@ -1,6 +1,6 @@
 //! Recomputes an epoch's result from the offers of the nodes whose sums reached the initiator.
 
-use nexbridge_dispatch::{KNOT_COUNT, LANE_COUNT, Offer};
+use nexbridge_dispatch::{KNOT_COUNT, LANE_COUNT, Offer, WITHHELD_LANE_VALUE, ZONE_POWER_LANES};
 use nexbridge_protocol::EpochTapEvent;
 use nexbridge_protocol::lanes::{EpochSum, GATEWAY_LANE};
 use nexbridge_types::service::TotalsSource;
@@ -18,7 +18,8 @@ fn compute_key(sum: &EpochSum) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(sum)
 }
 
-/// A curve from ratio consensus may miss each inner knot by a tenth of the tolerance at that power. All else is exact.
+/// A curve from ratio consensus may miss each inner knot by a tenth of the tolerance at that power, and the
+/// initiator may withhold all of the zones' powers. All else is exact.
 fn matches_sum((mut lanes, gateways): Totals, source: TotalsSource, expected: &Totals) -> bool {
     if source == TotalsSource::Ratio {
         let knots = &expected.0[..KNOT_COUNT];
@@ -28,6 +29,11 @@ fn matches_sum((mut lanes, gateways): Totals, source: TotalsSource, expected: &T
             if (*lane - knot).abs() <= tolerance / 10 {
                 *lane = *knot;
             }
+        }
+    }
+    if (ZONE_POWER_LANES.iter()).all(|lane| lanes[*lane] == i64::from(WITHHELD_LANE_VALUE)) {
+        for lane in ZONE_POWER_LANES {
+            lanes[lane] = expected.0[lane];
         }
     }
     (lanes, gateways) == *expected

@@ -3,7 +3,7 @@
 use microlp::{ComparisonOp, OptimizationDirection, Problem};
 use nexbridge_api::{BalancingState, LimitState, Status};
 use nexbridge_scenario::{
-    Fault, FaultAction, GeneratorOptions, InverterPopulation, LimitChange, Scenario,
+    Fault, FaultAction, GeneratorOptions, Inverter, InverterPopulation, LimitChange, Scenario,
     SetpointPattern, SetpointRow, Settings, Traces, Verdict, check_promises, generate_inverters,
     generate_scenario,
 };
@@ -92,6 +92,14 @@ fn build_fault(
         duration_s: Some(period_s.end - period_s.start),
         value: None,
     }
+}
+
+/// Links each site to the next two.
+fn build_chain_links() -> Vec<(NodeId, NodeId)> {
+    (0..30)
+        .flat_map(|id| [1, 2].map(|step| (NodeId(id), NodeId(id + step))))
+        .filter(|link| link.1.0 < 30)
+        .collect()
 }
 
 fn list_gateways(indexes: Range<u8>) -> impl Iterator<Item = NodeId> {
@@ -277,10 +285,7 @@ fn majority_that_moves_to_the_excluded_sites_waits_for_the_slow_inverters_of_the
     let mut scenario = build_scenario(110.0, 30e6);
     let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
     scenario.inverters = generate_inverters(InverterPopulation::RampLimited, 30, rng);
-    scenario.links = (0..30)
-        .flat_map(|id| [1, 2].map(|step| (NodeId(id), NodeId(id + step))))
-        .filter(|link| link.1.0 < 30)
-        .collect();
+    scenario.links = build_chain_links();
     let minority = || (0..11).map(NodeId);
     scenario.faults = vec![
         build_fault(
@@ -298,6 +303,98 @@ fn majority_that_moves_to_the_excluded_sites_waits_for_the_slow_inverters_of_the
     let traces = start_simulation(&scenario).finish().traces;
     assert_zone_power(&traces, NORTH, 65.0..70.0, 3e6..NORTH_LIMIT_W);
     assert_zone_power(&traces, NORTH, 0.0..110.0, -1e5..NORTH_LIMIT_W);
+}
+
+/// The envelopes of sites 5 to 8, which `absence` takes out, pass to the others. At 50 s they return, while
+/// `gateway_action` restarts all gateways. The other sites restart too, but the six whose inverters need 20 s to stop
+/// only at `slow_return_s`.
+fn assert_limit_through_blackout(
+    absence: FaultAction,
+    gateway_action: FaultAction,
+    slow_return_s: f64,
+) {
+    let mut scenario = build_scenario(110.0, 30e6);
+    scenario.inverters = vec![Inverter::IDEAL; 30];
+    for inverter in &mut scenario.inverters[9..15] {
+        inverter.ramp_limit_percent_per_s = 4.0;
+    }
+    scenario.faults = vec![
+        build_fault(absence, (5..9).map(NodeId), 2.0..50.5),
+        build_fault(gateway_action, list_gateways(0..3), 50.0..50.5),
+        build_fault(FaultAction::Kill, (9..15).map(NodeId), 50.0..slow_return_s),
+        build_fault(
+            FaultAction::Kill,
+            (0..5).chain(15..30).map(NodeId),
+            50.0..50.5,
+        ),
+    ];
+    let traces = start_simulation(&scenario).finish().traces;
+    assert_zone_power(&traces, NORTH, 48.0..50.0, 5.5e6..NORTH_LIMIT_W);
+    assert_zone_power(&traces, NORTH, 50.0..110.0, -1e5..NORTH_LIMIT_W);
+    assert_zone_power(&traces, NORTH, 106.0..110.0, 2.5e6..NORTH_LIMIT_W);
+}
+
+#[test]
+fn limit_holds_through_a_blackout_in_which_the_gateways_lose_their_disks() {
+    assert_limit_through_blackout(FaultAction::Kill, FaultAction::Wipe, 200.0);
+}
+
+#[test]
+fn limit_holds_through_a_blackout_after_which_only_cut_off_sites_have_a_plan() {
+    assert_limit_through_blackout(FaultAction::Partition, FaultAction::Kill, 200.0);
+}
+
+#[test]
+fn limit_holds_through_a_blackout_after_which_all_sites_return() {
+    assert_limit_through_blackout(FaultAction::Kill, FaultAction::Kill, 50.5);
+}
+
+#[test]
+fn no_result_has_the_power_of_the_site_that_outlasts_the_rest_of_its_zone() {
+    for kill_time_s in [10.0, 10.25, 10.5, 10.75] {
+        let mut scenario = build_scenario(15.0, 30e6);
+        scenario.links = (0..15)
+            .flat_map(|id| [(id, id + 15), (id + 15, (id + 1) % 15 + 15)])
+            .chain((0..15).map(|id| (id, (id + 1) % 15)))
+            .chain((0..15).map(|id| (id + 15, (id + 4) % 15 + 15)))
+            .map(|(first, second)| (NodeId(first), NodeId(second)))
+            .collect();
+        scenario.faults = vec![build_fault(
+            FaultAction::Kill,
+            (0..14).map(NodeId),
+            kill_time_s..100.0,
+        )];
+        let mut simulation = start_simulation(&scenario);
+        let mut powers_w = Vec::new();
+        for step in 190..300 {
+            simulation.advance_to(0.05 * f64::from(step));
+            // A gateway shows each zone's power as the result has it, which every site gets too.
+            let lists = simulation.fetch_zone_lists();
+            powers_w.extend(lists.iter().filter_map(|list| list.zones[0].power_w));
+        }
+        let lowest_w = powers_w.into_iter().min();
+        assert!(
+            lowest_w > Some(3_000_000),
+            "a kill at {kill_time_s} s gives {lowest_w:?} W"
+        );
+    }
+}
+
+#[test]
+fn majority_with_few_sites_resumes_at_once_if_its_gateways_have_not_restarted() {
+    let mut scenario = build_scenario(40.0, 2e6);
+    scenario.links = build_chain_links();
+    let minority = || (0..11).map(NodeId);
+    scenario.faults = vec![
+        build_fault(FaultAction::Pause, list_gateways(0..3), 10.0..20.0),
+        build_fault(
+            FaultAction::Partition,
+            minority().chain(list_gateways(0..2)),
+            12.0..200.0,
+        ),
+    ];
+    let traces = start_simulation(&scenario).finish().traces;
+    assert_zone_power(&traces, NORTH, 26.0..40.0, 1.98e6..2.02e6);
 }
 
 #[test]
@@ -322,6 +419,18 @@ fn overdrive_and_reversals_of_field_inverters_stay_within_the_limits() {
         14.5..15.0,
         0.7 * NORTH_LIMIT_W..NORTH_LIMIT_W,
     );
+}
+
+/// The only gateway crashes while a ramp-limited inverter discharges into the other sites, which stop at once. Without
+/// zones they go on balancing as an island.
+#[test]
+#[should_panic(expected = "no_swing")]
+fn known_issue_zones_stop_balancing_together_when_the_majority_is_lost() {
+    let seed = 45_003_495;
+    run_campaign(Campaign::Zones, seed..=seed, |_, failures| {
+        panic!("{failures:?}")
+    })
+    .unwrap();
 }
 
 #[test]

@@ -30,7 +30,7 @@ impl Controller {
         let distance = (self.device.get_level_percent(now).zip(mean))
             .map_or(0.0, |(level, mean)| level - mean);
         if let Some(zones) = &self.zones {
-            zones.write_topic_lanes(offer, query, distance, &self.device);
+            zones.write_topic_lanes(now, offer, query, distance, &self.device);
         }
     }
 

@@ -267,12 +267,14 @@ impl Rounds {
                 continue;
             };
             epoch.is_collected = true;
-            let gathered = Gathered::from_lanes(
+            let mut gathered = Gathered::from_lanes(
                 epoch.id.sequence,
                 &epoch.announcement.statement,
                 epoch.basis.as_deref().map(HeldLease::get_site_count),
                 total,
             );
+            let zone_query = epoch.announcement.statement.zones.as_ref();
+            (self.zones).redact_totals(&mut gathered.result.totals, zone_query);
             let commanded_power = context.command.flood.get_commanded_power(now);
             let finished = FinishedEpoch {
                 has_quorum: self.id.is_gateway()

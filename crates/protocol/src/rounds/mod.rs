@@ -446,10 +446,9 @@ impl Rounds {
         self.ratio.handle_epoch_start(context, id);
         self.update_cap_share(context, id, statement, started_at);
         let zone_query = (statement.zones.as_ref()).filter(|_| id.rank.is_gateway_term());
-        let offer =
-            context
-                .command
-                .build_offer(now, (statement.topic, zone_query), request, parameters);
+        let subject = (statement.topic, zone_query);
+        let mut offer = (context.command).build_offer(now, subject, request, parameters);
+        self.zones.complete_offer(&mut offer, self.id, subject);
         let offer = (self.ratio).handle_offer(context, id, (statement, started_at), offer);
         let held = (context.command.get_newest_lease()).filter(|held| now < held.get_end());
         let basis_id = announcement.get_basis_id(id);
