@@ -102,7 +102,7 @@ It discards a reading that has itself stalled. The energy of a gap of over 6 s, 
 stops with its revert timer. If that energy exceeds 3 s at the rating, the gap's intervals are marked.
 
 Across missing readings, a fallen register may fit a reset and any number of 16-bit rollovers. The change of the charge level then selects the nearest of those increases, which is marked.
-The level is never billed, and adds a rollover to a risen register only if the site has seen that meter roll over at 65,536 Wh. Without a serial number, counts of a gap that the level does
+The level is never billed, and adds a rollover to a risen register only if the device file declares both energy points as `uint16` in Wh, or the site has seen that meter roll over at 65,536 Wh. Without a serial number, counts of a gap that the level does
 not cover are billed and marked. A site whose battery has never answered files its share without energy.
 
 The register's count replaces the estimate. The difference is divided among the outage's intervals by their estimated energy, where the start of a gap in the readings counts as

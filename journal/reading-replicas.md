@@ -70,7 +70,7 @@ Each of these has two explanations that give the same readings, so a rule can on
 
 | When | What is sent |
 |---|---|
-| With an interval's header, or 0.5 s after its end | The readings that each neighbor lacks, up to 576. A neighbor whose link is down gets them when it returns, and each writes them after a delay of its own, from 0.5 to 2.5 s |
+| With an interval's header, or 0.5 s after its end | The readings that each neighbor lacks, up to 576. A neighbor whose link is down gets them when it returns, and each writes them within 0.5 s |
 | With each receipt | Its [checkpoint](../docs/settlement.md#key-shares) |
 | Every 10 s | The open reading, to one neighbor in rotation |
 | After either end of a link restarts | The neighbor's replicas back to it, and then all unacknowledged readings |
