@@ -169,6 +169,30 @@ fn single_command_is_delivered_while_two_clients_stream() {
 }
 
 #[test]
+fn stop_is_logged_although_its_client_disconnects_before_the_answer() {
+    let fleet = TestFleet::create(5, "");
+    fleet.run("fleet up");
+    fleet.wait_for_sites(5);
+    // The answer of g0 waits for the confirmation of another gateway.
+    let signal_other_gateways = |signal| ["g1", "g2"].map(|name| fleet.send_signal(name, signal));
+    signal_other_gateways("STOP");
+    let url_option = format!("--url http://127.0.0.1:{}", fleet.first_port);
+    let mut command = fleet.build_command(&format!("stop {url_option}"));
+    let mut operator = command.spawn().unwrap();
+    let client = fleet.create_client([0]);
+    wait_until("g0 has accepted the stop", || {
+        (client.fetch_best_status()).is_ok_and(|(_, status)| status.stop.is_some())
+    });
+    operator.kill().unwrap();
+    operator.wait().unwrap();
+    wait_until("g0 has logged the stop", || {
+        let commands = fleet.run(&format!("history commands {url_option}"));
+        commands.contains(",stop,")
+    });
+    signal_other_gateways("CONT");
+}
+
+#[test]
 fn every_command_gets_a_true_answer_and_the_history_outlasts_a_restart() {
     let fleet = TestFleet::create(5, "--gateways 1");
     fleet.run("fleet up");
