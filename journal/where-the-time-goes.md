@@ -319,3 +319,8 @@ The last two were up only just after time 0.
 
 **The two builds do not differ beyond the noise, and the machines matter more than either.** With 11% of the time stolen, the same scenario had a p99 of 0.77 s.
 The machines mostly wait. Of the ten last hosts of the new build, four had over half of their time stolen, and five were over 50% idle. I did not trace those setpoints.
+
+## Release 0.4.0
+
+**Question.** No two releases have run alternately on the same machines, and the machines have mattered more than the builds. What does 0.4.0 gain over 0.3.0 in `churn`,
+on three fresh seeds? And what is its calm response over 300 setpoints? One machine starves 4,000 sites, so the cluster is that of the first table.
