@@ -17,6 +17,7 @@ leaves out. [bugs/](bugs) has one file per bug, with its cause and its test.
 - [Loss bursts: debouncing small losses of membership](loss-bursts.md)
 - [Failure detection, and behavior on overloaded hosts](overload-and-failure-detection.md)
 - [Hosts that stall](slow-hosts.md)
+- [Late writes in a small fleet](write-jitter.md)
 - [Epochs that wait for a few starved hosts](stragglers.md)
 - [Epochs on mobile links](mobile-links.md)
 - [Links on real networks: congestion, MTU, dead hosts and addresses](real-links.md)

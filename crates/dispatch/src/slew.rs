@@ -29,6 +29,9 @@ const NOMINAL_SITE_COUNT: f64 = 200.0;
 const NOMINAL_LATENCY_S: f64 = 1.0;
 const SIZE_GAIN_EXPONENT: f64 = 0.4;
 const MAX_SIZE_GAIN: f64 = 4.0;
+/// The gain presumes punctual writes. On a busy host, a site changes by at most its budget within this time, so that a stall
+/// costs a fraction of the tolerance. It keeps the rate of the tolerance's floor. See `journal/write-jitter.md`.
+const TOLERATED_WRITE_DELAY_S: f64 = 0.1;
 /// Any site's change moves the clearing point, and so the power of the sites whose ramps are late. One of them may
 /// absorb the changes of several others, so the fleet's ramp delay counts this many times.
 const ABSORPTION_FACTOR: f64 = 6.0;
@@ -52,6 +55,8 @@ pub(crate) struct SlewBudget {
     site_count: f64,
     fleet_demand: f64,
     gain: f64,
+    /// `None` while the site's writes are punctual.
+    max_gain_above_floor: Option<f64>,
     step_interval_s: f64,
 }
 
@@ -71,6 +76,7 @@ impl SlewBudget {
             fleet_demand: totals.get_slew_demand(),
             gain: compute_gain(timing, totals)
                 .min(timing.period.as_secs_f64() / (ABSORPTION_FACTOR * totals.get_ramp_delay_s())),
+            max_gain_above_floor: None,
             step_interval_s: timing.get_step_interval(totals).as_secs_f64(),
         }
     }
@@ -83,6 +89,17 @@ impl SlewBudget {
             self.gain = self.gain.min(timing.period.as_secs_f64() / lag_s);
         }
         self
+    }
+
+    /// Takes whether the site's host has recently delayed a write.
+    pub(crate) fn allow_for_jitter(mut self, timing: LeaseTiming, has_late_writes: bool) -> Self {
+        self.max_gain_above_floor =
+            has_late_writes.then(|| timing.period.as_secs_f64() / TOLERATED_WRITE_DELAY_S);
+        self
+    }
+
+    pub(crate) fn has_late_writes(&self) -> bool {
+        self.max_gain_above_floor.is_some()
     }
 
     /// Returns the time in which a curve that starts from zero reaches the desired one, if the tolerance
@@ -123,12 +140,13 @@ impl SlewBudget {
 
     /// Returns the largest change in W per epoch that is unlikely to break the current tolerance.
     pub(crate) fn compute_max_forced_change(&self) -> f64 {
-        MAX_FORCED_CHANGE * self.gain * self.tolerance
+        MAX_FORCED_CHANGE * self.apply_gain(self.tolerance)
     }
 
     /// The same for one `knot` of a draining site, which shares it with the other changing sites.
     pub(crate) fn compute_max_drain_change(&self, knot: usize) -> f64 {
-        MAX_FORCED_CHANGE * self.gain * self.get_knot_tolerance(knot) / self.fleet_demand.max(1.0)
+        MAX_FORCED_CHANGE * self.apply_gain(self.get_knot_tolerance(knot))
+            / self.fleet_demand.max(1.0)
     }
 
     /// Scales the curve with which a site joins a running fleet, so that its cleared power is one forced change.
@@ -138,6 +156,14 @@ impl SlewBudget {
         let cleared_power = self.clearing_point.interpolate(&curve);
         let scale = (self.compute_max_forced_change() / cleared_power.abs()).min(1.0);
         curve.map(|power| power * scale)
+    }
+
+    /// Returns the change in W per epoch that a budget of one `tolerance` permits.
+    fn apply_gain(&self, tolerance: f64) -> f64 {
+        let gain = self
+            .gain
+            .min(self.max_gain_above_floor.unwrap_or(self.gain));
+        (gain * tolerance).max(self.gain * self.tolerance_floor)
     }
 
     /// Returns the least tolerance of the fleet powers at which `knot` has an effect, or the current
@@ -228,10 +254,11 @@ impl SlewLimiter {
         let shared =
             SHARED_BUDGET * demand / budget.fleet_demand.max(demand).max(f64::MIN_POSITIVE);
         let fixed = FIXED_BUDGET / budget.site_count.sqrt();
-        let allowance =
-            (shared.min(MAX_SITE_CHANGE) * budget.gain).max(fixed * budget.gain.min(1.0));
         for knot in 0..KNOT_COUNT {
-            let max_change = min_changes[knot].max(allowance * budget.get_knot_tolerance(knot));
+            let tolerance = budget.get_knot_tolerance(knot);
+            let max_change = min_changes[knot]
+                .max(shared.min(MAX_SITE_CHANGE) * budget.apply_gain(tolerance))
+                .max(fixed * budget.gain.min(1.0) * tolerance);
             curve[knot] += (desired[knot] - curve[knot]).clamp(-max_change, max_change);
         }
         // The knots have different allowances. Those next to the clearing point keep their values.

@@ -122,8 +122,12 @@ impl CurveTracker {
             );
         }
         if is_first_step {
-            self.forced_rate = ((desired_power - power).abs() / budget.get_start_ramp_time_s())
-                .min(budget.compute_max_forced_change() / period_s);
+            self.forced_rate = (desired_power - power).abs() / budget.get_start_ramp_time_s();
+        }
+        // The first late write may come during the ramp.
+        if is_first_step || budget.has_late_writes() {
+            self.forced_rate =
+                (self.forced_rate).min(budget.compute_max_forced_change() / period_s);
         }
         let needed_rate = input
             .compute_needed_rate(power)

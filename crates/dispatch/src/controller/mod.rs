@@ -49,6 +49,8 @@ pub struct Controller {
     write_at: Instant,
     /// The time of the newest write.
     written_at: Option<Instant>,
+    /// When the host last delayed a write.
+    late_write_at: Option<Instant>,
     /// When the revert timer that an earlier process has started can last expire. `None` before the first call
     /// of [`Self::poll_write`].
     inherited_timer_end: Option<Instant>,
@@ -103,6 +105,7 @@ impl Controller {
             write_deadband: 0.0,
             write_at: Instant::default(),
             written_at: None,
+            late_write_at: None,
             inherited_timer_end: None,
             curve: [0.0; KNOT_COUNT],
             unnarrowed_knots: [0.0; 2],
@@ -153,6 +156,7 @@ impl Controller {
     /// Must precede the first result if the site has run before.
     pub fn handle_restart(&mut self) {
         self.has_restarted = true;
+        self.device.handle_restart();
     }
 
     /// Replaces the owner's limits. They bind the next write, so a limit below the current power
@@ -267,7 +271,7 @@ impl Controller {
     pub fn handle_stop_order(&mut self) {
         self.inherited_timer_end = Some(Instant::default());
         // A stopped fleet may have had a setpoint.
-        self.handle_restart();
+        self.has_restarted = true;
     }
 
     /// Must follow every change of which gateways are a quorum.
@@ -324,7 +328,9 @@ impl Controller {
             lanes[RATIO_MEAN_COUNT_LANE] = i32::from(self.mean.get_ratio_percent(totals).is_some());
         }
         let budget = totals.map(|totals| {
-            SlewBudget::new(totals, target, timing).limit_gain(timing, self.ramp_delay)
+            SlewBudget::new(totals, target, timing)
+                .limit_gain(timing, self.ramp_delay)
+                .allow_for_jitter(timing, self.has_late_writes(now))
         });
         self.device.set_drained(self.has_left());
         let uncontrolled_power = (self.device.get_uncontrolled_power(now))

@@ -5,18 +5,27 @@ use crate::lease::Lease;
 use crate::timing::INSTANT_MARGIN;
 use nexbridge_types::battery::{MAX_RENEWAL_INTERVAL, RevertWindow};
 use nexbridge_types::{Instant, Power};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// An inverter with a longer delay writes its ramps early by the excess, so that the powers of all sites
 /// change together. It is the lag of the fastest inverters plus the resolution of commissioning, because a
 /// faster inverter leads all others by the difference.
 const NOMINAL_DELAY: Duration = Duration::from_millis(60);
+/// A write that is this late shows a busy host, on which far longer delays occur too. A longer one is a pause.
+const WRITE_JITTER: RangeInclusive<Duration> =
+    Duration::from_millis(2)..=Duration::from_millis(350);
+/// The host counts as busy for this time after such a write.
+const WRITE_JITTER_MEMORY: Duration = Duration::from_secs(60);
 
 impl Controller {
     /// Returns the setpoint to write to the battery, if any. `command` is the fleet's, or zero once it has
     /// expired. Call it after every other call that takes an input, and at [`Self::get_next_write_time`].
     /// A commissioned site must then report when the write has left the driver, by `Device::handle_write_sent`.
     pub fn poll_write(&mut self, now: Instant, command: Power) -> Option<Power> {
+        if self.written_at.is_some() && WRITE_JITTER.contains(&(now - self.write_at)) {
+            self.late_write_at = Some(now);
+        }
         let revert_time = self.get_revert_window().latest;
         let inherited_end = self.inherited_timer_end.get_or_insert(now + revert_time);
         if self.device.is_idle(now) {
@@ -77,6 +86,11 @@ impl Controller {
                 .filter(|step| *step > earliest)
         })
         .unwrap_or(written_at + MAX_RENEWAL_INTERVAL)
+    }
+
+    /// Whether the host has delayed a write within `WRITE_JITTER_MEMORY`.
+    pub(super) fn has_late_writes(&self, now: Instant) -> bool {
+        (self.late_write_at).is_some_and(|time| now - time < WRITE_JITTER_MEMORY)
     }
 
     /// Returns when the inverter reverts after a write. Without a known timer, that is the usual timeout.
@@ -142,10 +156,10 @@ impl Controller {
     }
 
     /// Returns the time by which the site writes a ramp early. A setpoint that is held for a whole write interval is
-    /// best for the middle of it.
+    /// best for the middle of it. A commissioned delay includes that time, for which a step's write has waited.
     fn compute_write_lead(&self) -> Duration {
-        (self.device.get_delay() + self.device.get_write_interval() / 2)
-            .saturating_sub(NOMINAL_DELAY)
+        let hold = self.device.get_write_interval() / 2;
+        (self.device.get_delay().max(hold)).saturating_sub(NOMINAL_DELAY)
     }
 
     /// Returns the power that the writes for `command` would have caused at `time`, which is in the past.
@@ -160,5 +174,45 @@ impl Controller {
     fn is_worth_a_write(&self, assigned: Power) -> bool {
         let change = (assigned - self.assigned).0.abs() as f64;
         change > self.write_deadband || change > 0.0 && assigned == Power::ZERO
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_types::{BatteryReading, Nameplate};
+
+    #[test]
+    fn only_a_write_that_is_late_by_jitter_counts_and_only_for_a_minute() {
+        for (lateness_ms, expected) in [(1, false), (5, true), (300, true), (2_000, false)] {
+            let mut controller = Controller::new(Nameplate::default());
+            let start = Instant(10_000_000);
+            controller.handle_stop_order();
+            assert!(controller.poll_write(start, Power::ZERO).is_some());
+            let now = controller.get_next_write_time() + Duration::from_millis(lateness_ms);
+            controller.poll_write(now, Power::ZERO);
+            assert_eq!(
+                controller.has_late_writes(now),
+                expected,
+                "{lateness_ms} ms"
+            );
+            assert!(!controller.has_late_writes(now + WRITE_JITTER_MEMORY));
+        }
+    }
+
+    #[test]
+    fn lead_counts_the_wait_for_a_paced_write_once() {
+        for (delay_s, expected_ms) in [(0.0, 440), (0.8, 740)] {
+            let mut controller = Controller::new(Nameplate::default());
+            let mut profile = crate::meter::tests::build_profile(0.5, None);
+            profile.delay_s = delay_s;
+            controller.device.set_profile(profile);
+            let reading = BatteryReading {
+                write_interval: Duration::from_secs(1),
+                ..BatteryReading::default()
+            };
+            controller.handle_reading(Instant(0), Some(reading));
+            assert_eq!(controller.compute_write_lead().as_millis(), expected_ms);
+        }
     }
 }

@@ -88,6 +88,8 @@ pub struct Device {
     write_intervals: VecDeque<Duration>,
     /// Whether the next write follows a new setpoint of the fleet.
     is_step_due: bool,
+    /// Whether the site has restarted, and has had no assignment other than 0 W since.
+    is_resuming: bool,
     /// Whether a reading has changed the estimates by so much that the write cannot wait for a renewal.
     is_correction_due: bool,
     is_stopped: bool,
@@ -122,6 +124,7 @@ impl Device {
             written: Write::default(),
             write_intervals: VecDeque::new(),
             is_step_due: false,
+            is_resuming: false,
             is_correction_due: false,
             is_stopped: false,
             is_drained: false,
@@ -199,6 +202,12 @@ impl Device {
         if let Some(filter) = &mut self.charge_filter {
             filter.trust_zero();
         }
+    }
+
+    /// Disables overdrive until the first assignment other than 0 W. That step may restore an unchanged command, whose range
+    /// binds the power from 3 s after the fault, and a pulse that ends 2 ms late exceeds it by the tolerance.
+    pub(crate) fn handle_restart(&mut self) {
+        self.is_resuming = true;
     }
 
     /// Takes the arrival of a setpoint, whose step the next write may overdrive.
@@ -380,6 +389,7 @@ impl Device {
         if is_step {
             self.start_step(now, steady, pulse_limits);
         }
+        self.is_resuming &= assigned == Power::ZERO;
         let extra = (self.overdrive.as_mut()).map_or(0.0, |overdrive| {
             overdrive.poll_extra(now, steady, pulse_limits, write_interval)
         }) + (self.shaper.as_mut()).map_or(0.0, |shaper| shaper.poll_extra(now));
@@ -423,7 +433,7 @@ impl Device {
             return;
         }
         let write_interval = self.get_write_interval();
-        if let Some(overdrive) = &mut self.overdrive {
+        if let Some(overdrive) = self.overdrive.as_mut().filter(|_| !self.is_resuming) {
             overdrive.start_step(step);
         }
         if let Some(shaper) = &mut self.shaper {
