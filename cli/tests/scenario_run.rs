@@ -46,7 +46,7 @@ impl Fixture {
         }
     }
 
-    /// Without balancing, a few ms of scheduling jitter do not move the power. See `balancing_ramp_on_real_processes.py`.
+    /// A restarted fleet's first balancing ramp is too steep for a busy host. See `balancing_ramp_on_real_processes.py`.
     fn with_equal_charge_levels(mut self) -> Self {
         (self.scenario.sites.iter_mut()).for_each(|site| site.initial_soc_percent = 50.0);
         self.scenario.save(&self.get_path("scenario")).unwrap();
@@ -320,13 +320,22 @@ fn records_a_stall_of_the_runner_for_all_sites() {
     std::thread::sleep(Duration::from_millis(200));
     send_signal("CONT", runner.id());
     runner.wait_with_output().unwrap();
-    let stalls = fixture.load_traces().stalls;
+    let Traces {
+        stalls,
+        core_stalls,
+        ..
+    } = fixture.load_traces();
     let stall = stalls.iter().find(|stall| stall.duration_s >= Some(0.19));
     assert_eq!(
         stall.map(|stall| stall.nodes.len()),
         Some(SITE_COUNT),
         "{stalls:?}"
     );
+    let core_stall_count = (core_stalls.iter())
+        .filter(|stall| stall.duration_s >= Some(0.19))
+        .count();
+    let core_count = std::thread::available_parallelism().unwrap().get();
+    assert!(core_stall_count >= core_count, "{core_stalls:?}");
 }
 
 #[test]

@@ -14,7 +14,7 @@ const SEGMENTS: &str = "segments";
 const SUBDIRECTORY_NAMES: [&str; 4] = [FLEET, LOGS, SNAPSHOTS, SEGMENTS];
 /// The files of an earlier run that would otherwise outlast a failure of this one.
 const RESULT_FILE_NAMES: &str = "power.csv gross_power.csv batteries.csv setpoints.csv limits.csv faults.csv \
-    zone_limits.csv zone_power.csv zone_deliveries.csv \
+    zone_limits.csv zone_power.csv zone_deliveries.csv core_stalls.csv \
     stalls.csv gateway_links.csv status.jsonl records.csv statements.csv headers.csv saves.csv resources.csv \
     adjustments.csv run.json report.json report.html capture.pcap";
 

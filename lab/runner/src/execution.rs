@@ -5,7 +5,7 @@ use crate::clock::{RunClock, truncate_time};
 use crate::host::Host;
 use crate::limits::{find_limit_deficit, submit_limits};
 use crate::operator::Operator;
-use crate::stalls::{build_stall_rows, record_stalls};
+use crate::stalls::{build_stall_rows, record_core_stalls, record_stalls};
 use crate::{Interrupt, RunOptions};
 use anyhow::Result;
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
@@ -101,14 +101,20 @@ impl Execution<'_> {
                     }),
                 ]
             });
-            let stall_recorder = scope.spawn(|| record_stalls(clock, stop));
+            let probes = [
+                ("stalls.csv", scope.spawn(|| record_stalls(clock, stop))),
+                (
+                    "core_stalls.csv",
+                    scope.spawn(|| record_core_stalls(clock, stop)),
+                ),
+            ];
             let faults = self.apply_faults();
             stop.set();
-            let stalls = stall_recorder
-                .join()
-                .expect("`record_stalls` does not panic");
-            let rows = build_stall_rows(&stalls, &Vec::from_iter(self.host.list_site_ids()));
-            write_faults(&directory.join("stalls.csv"), &rows)?;
+            let site_ids = Vec::from_iter(self.host.list_site_ids());
+            for (name, probe) in probes {
+                let stalls = probe.join().expect("no probe panics");
+                write_faults(&directory.join(name), &build_stall_rows(&stalls, &site_ids))?;
+            }
             for thread in threads.into_iter().flatten() {
                 thread.join().expect("no operator thread panics")?;
             }

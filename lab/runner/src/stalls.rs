@@ -1,9 +1,10 @@
-//! Records the periods in which the host ran no program, such as when a hypervisor took its cores.
+//! Records the periods in which the host or one of its cores ran no program, such as when a hypervisor took them.
 
 use crate::Interrupt;
 use crate::clock::{RunClock, truncate_time};
 use nexbridge_scenario::{Fault, FaultAction};
 use nexbridge_types::NodeId;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 const PROBE_PERIOD_S: f64 = 0.01;
 /// A thread at the default priority that only sleeps wakes far sooner, also on busy cores. So the
@@ -17,6 +18,25 @@ pub fn record_stalls(clock: &RunClock, stop: &Interrupt) -> Vec<(f64, f64)> {
         Some(clock.get_time_s())
     });
     find_stalls(wake_times_s)
+}
+
+/// Runs [`record_stalls`] on each core that this thread may use, and returns the periods in the order of their starts.
+/// A container may refuse the affinity calls, which only leaves stalls unrecorded.
+pub fn record_core_stalls(clock: &RunClock, stop: &Interrupt) -> Vec<(f64, f64)> {
+    let allowed_cores = sched_getaffinity(None).unwrap_or_default();
+    let record_on_core = |core_index| {
+        let mut cores = CpuSet::new();
+        cores.set(core_index);
+        sched_setaffinity(None, &cores).map_or(Vec::new(), |()| record_stalls(clock, stop))
+    };
+    let mut stalls = std::thread::scope(|scope| {
+        let core_indexes = (0..CpuSet::MAX_CPU).filter(|index| allowed_cores.is_set(*index));
+        let probes = core_indexes.map(|index| scope.spawn(move || record_on_core(index)));
+        let probes = Vec::from_iter(probes).into_iter();
+        Vec::from_iter(probes.flat_map(|probe| probe.join().expect("no probe panics")))
+    });
+    stalls.sort_by(|left, right| left.0.total_cmp(&right.0));
+    stalls
 }
 
 fn find_stalls(wake_times_s: impl Iterator<Item = f64>) -> Vec<(f64, f64)> {

@@ -135,6 +135,7 @@ impl Traces {
             zone_deliveries: read_rows(directory)?,
             faults: read_fault_file("faults.csv")?,
             stalls: read_fault_file("stalls.csv")?,
+            core_stalls: read_fault_file("core_stalls.csv")?,
             gateway_links: read_optional(&directory.join("gateway_links.csv"), read_gateway_links)?,
             status: read_optional(&directory.join("status.jsonl"), read_status)?,
             ledgers: LedgerRows {
@@ -187,6 +188,7 @@ impl Traces {
         write_rows(directory, &self.zone_deliveries)?;
         write_faults(&directory.join("faults.csv"), &self.faults)?;
         write_faults(&directory.join("stalls.csv"), &self.stalls)?;
+        write_faults(&directory.join("core_stalls.csv"), &self.core_stalls)?;
         write_gateway_links(&directory.join("gateway_links.csv"), &self.gateway_links)?;
         write_status(&directory.join("status.jsonl"), &self.status)?;
         write_rows(directory, &self.ledgers.records)?;

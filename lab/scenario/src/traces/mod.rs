@@ -40,6 +40,8 @@ pub struct Traces {
     pub faults: Vec<Fault>,
     /// The periods in which the runner found a host stalled, as pauses of its sites.
     pub stalls: Vec<Fault>,
+    /// The same for each core of a single host. Which sites it ran is unknown, so none counts as lost.
+    pub core_stalls: Vec<Fault>,
     /// Pairs of gateway and site.
     pub gateway_links: Vec<(NodeId, NodeId)>,
     /// Sorted by time.

@@ -52,6 +52,29 @@ fn swing_fails_from_three_seconds_after_a_fault_on_fast_links() {
 }
 
 #[test]
+fn recorded_stall_excuses_a_swing_for_five_times_its_duration_and_at_most_three_seconds() {
+    let fleet = build_balanced_fleet(&[(0.0, 500)], &[]);
+    for (duration_s, swing_s, expected) in [
+        (0.1, 19.9, Verdict::Fail),
+        (0.1, 20.5, Verdict::Pass),
+        (0.1, 20.7, Verdict::Fail),
+        (1.0, 23.9, Verdict::Pass),
+        (1.0, 24.1, Verdict::Fail),
+    ] {
+        let mut traces = fleet.simulate();
+        (traces.stalls).push(build_fault(FaultAction::Pause, 0..3, 20.0, duration_s));
+        change_power(&mut traces, swing_s..swing_s + 0.05, |_| 600e3);
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "no_swing", expected);
+
+        traces.core_stalls = std::mem::take(&mut traces.stalls);
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "no_swing", expected);
+        assert_verdict(&report, "calm_tolerance", Verdict::Fail);
+    }
+}
+
+#[test]
 fn late_timer_excuses_a_swing_until_half_a_second_after_it_can_last_expire() {
     let kill = build_fault(FaultAction::Kill, 0..3, 20.0, 100.0);
     let mut fleet = build_balanced_fleet(&[(0.0, 500)], &[kill]);
