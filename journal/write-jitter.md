@@ -43,9 +43,18 @@ The lead is now the larger of the delay and half of the write interval.
 
 ## Stalls that the runner missed
 
-Its one probe saw only stalls of the core on which it slept, and `no_swing` ignored even those, although it exempts 3 s after an injected pause. A run with the cap was 11 kW over for 30 ms, after an error that
-had grown for 90 ms, and had no record of that. Each core now has a probe with the same threshold of 50 ms. `no_swing` skips a recorded stall and five times its duration, at most 3 s. The stalls of single cores have a file of their own,
-because counting all sites as lost for 10 s after each would void the rules on a fault's cost on 32 cores.
+Its one probe saw only stalls of the core on which it slept, and only the rules on a fault's cost used them, although the promises treat a recorded stall like an injected one. A run with the cap was
+11 kW over after an error that had grown for 90 ms, and had no record of that. Each core now has a probe with the same threshold of 50 ms. The stalls of single cores have a file of their own, because
+counting all sites as lost for 10 s after each would void the rules on a fault's cost on 32 cores. Those rules still judge them.
+
+The options were compared on the traces of 24 runs during the host's worst period, with up to 14 stalls per run and a 99th percentile of the emulator's timing error of up to 280 ms.
+
+| A recorded stall excuses | Runs that fail |
+|---|---|
+| `no_swing`, for five times its duration | 6 |
+| **For 3 s: `no_swing`, the status's delivered power, and the start of an excursion that then meets its deadline** | 1 |
+
+That is less than an injected pause excuses. But a host that stalls every few seconds leaves these checks few samples. The remaining run was 1.8% short for 0.1 s, 0.3 s before a recorded stall.
 
 ## Results
 

@@ -8,7 +8,7 @@ use crate::FaultAction;
 use crate::traces::BatteryRow;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Every excursion ends within 10 s of the setpoint change or fault event that precedes it.
+/// Every excursion ends within 10 s of the setpoint change, fault event or recorded stall that precedes it.
 ///
 /// Neither a later event nor the repetition of a setpoint extends that deadline.
 pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
@@ -23,11 +23,13 @@ pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
         last_sample,
     } in excursions
     {
+        let cause_s =
+            (run.find_recent_stall_s(*start_s)).map_or(*cause_s, |time_s| time_s.max(*cause_s));
         let is_open = *end_s >= run.duration_s;
         // The margin covers a setpoint that was submitted slightly later than 10 s before the end.
         let elapsed_s = end_s - cause_s + if is_open { 0.1 } else { -1e-6 };
         let is_late = elapsed_s > DISPATCH_DEADLINE_S
-            && elapsed_s > compute_deadline_s(run, *cause_s)
+            && elapsed_s > compute_deadline_s(run, cause_s)
             && (run.find_lie_deadline_s(*start_s)).is_none_or(|deadline_s| *end_s > deadline_s);
         if is_late || !is_open {
             rule.expect_during((*start_s, *end_s), !is_late, || {

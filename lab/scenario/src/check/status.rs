@@ -210,6 +210,10 @@ fn check_row(
             "unreachable_capacity_wh is {unreachable_wh}, expected {expected_wh}"
         );
     }
+    // Sites report the power that punctual writes would have caused at the measurement.
+    if (run.find_recent_stall_s(oldest_s + MEASUREMENT_DURATION_S)).is_some() {
+        return Ok(());
+    }
     let powers = run
         .get_power(oldest_s, time_s + POLL_MARGIN_S)
         .iter()

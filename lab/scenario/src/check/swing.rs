@@ -11,8 +11,6 @@ use nexbridge_types::battery::REVERT_TIMEOUT;
 const SWING_DEADLINE_S: f64 = 3.0;
 /// With an inexact reversion timer, it binds from this long after the timer can last expire.
 const TIMER_MARGIN_S: f64 = 0.5;
-/// After a recorded stall, it binds from this multiple of the stall's duration, or as after a pause if that is sooner.
-const STALL_RECOVERY_FACTOR: f64 = 5.0;
 
 /// Returns the time after a fault event from which the range binds.
 fn compute_swing_deadline_s(scenario: &Scenario) -> f64 {
@@ -32,15 +30,11 @@ pub(super) fn check_swings(run: &Run) -> Rule {
         .collect();
     let swing_deadline_s = compute_swing_deadline_s(run.scenario);
     let cap_reductions = run.list_cap_reductions();
-    let stalls = run.traces.stalls.iter().chain(&run.traces.core_stalls);
-    let stalls = Vec::from_iter(stalls.map(|stall| {
-        let recovery_s = STALL_RECOVERY_FACTOR * (stall.get_end_s() - stall.time_s);
-        stall.time_s..stall.get_end_s() + recovery_s.min(swing_deadline_s)
-    }));
     for sample in run.power {
         let (time_s, power_w) = (sample.time_s, sample.total_power_w);
         if run.has_fault_event(time_s - swing_deadline_s, time_s)
-            || (cap_reductions.iter().chain(&stalls)).any(|period| period.contains(&time_s))
+            || run.find_recent_stall_s(time_s).is_some()
+            || cap_reductions.iter().any(|period| period.contains(&time_s))
             || run.find_lie_deadline_s(time_s).is_some()
             || !run.is_degraded && has_other_transient(run, time_s)
         {

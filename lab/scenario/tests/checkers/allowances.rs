@@ -52,25 +52,44 @@ fn swing_fails_from_three_seconds_after_a_fault_on_fast_links() {
 }
 
 #[test]
-fn recorded_stall_excuses_a_swing_for_five_times_its_duration_and_at_most_three_seconds() {
+fn recorded_stall_excuses_only_an_error_that_starts_within_three_seconds_and_meets_the_deadline() {
+    use Verdict::{Fail, Pass};
     let fleet = build_balanced_fleet(&[(0.0, 500)], &[]);
-    for (duration_s, swing_s, expected) in [
-        (0.1, 19.9, Verdict::Fail),
-        (0.1, 20.5, Verdict::Pass),
-        (0.1, 20.7, Verdict::Fail),
-        (1.0, 23.9, Verdict::Pass),
-        (1.0, 24.1, Verdict::Fail),
+    for (period_s, expected_swing, expected_deadline) in [
+        (19.8..19.9, Fail, Fail),
+        (20.5..23.0, Pass, Pass),
+        (23.2..23.3, Fail, Fail),
+        (20.5..29.9, Fail, Pass),
+        (20.5..30.3, Fail, Fail),
     ] {
         let mut traces = fleet.simulate();
-        (traces.stalls).push(build_fault(FaultAction::Pause, 0..3, 20.0, duration_s));
-        change_power(&mut traces, swing_s..swing_s + 0.05, |_| 600e3);
-        let report = check_promises(&fleet.scenario, &traces);
-        assert_verdict(&report, "no_swing", expected);
-
+        (traces.stalls).push(build_fault(FaultAction::Pause, 0..3, 20.0, 0.1));
+        change_power(&mut traces, period_s, |_| 600e3);
+        let host_report = check_promises(&fleet.scenario, &traces);
         traces.core_stalls = std::mem::take(&mut traces.stalls);
+        let core_report = check_promises(&fleet.scenario, &traces);
+        for report in [&host_report, &core_report] {
+            assert_verdict(report, "no_swing", expected_swing);
+            assert_verdict(report, "power_tolerance", expected_deadline);
+        }
+        assert_verdict(&core_report, "calm_tolerance", Fail);
+    }
+}
+
+#[test]
+fn recorded_stall_excuses_only_a_delivered_power_that_was_measured_around_it() {
+    let fleet = build_balanced_fleet(&[(0.0, 500)], &[]);
+    for (time_s, expected) in [
+        (17.0, Verdict::Fail),
+        (22.0, Verdict::Pass),
+        (27.0, Verdict::Fail),
+    ] {
+        let mut traces = fleet.simulate();
+        (traces.core_stalls).push(build_fault(FaultAction::Pause, 0..3, 20.0, 0.1));
+        let row = (traces.status.iter_mut().find(|row| row.time_s >= time_s)).unwrap();
+        (row.delivered_w, row.shortfall_w) = (Some(480_000), Some(20_000));
         let report = check_promises(&fleet.scenario, &traces);
-        assert_verdict(&report, "no_swing", expected);
-        assert_verdict(&report, "calm_tolerance", Verdict::Fail);
+        assert_verdict(&report, "truthful_status", expected);
     }
 }
 
