@@ -43,6 +43,8 @@ struct Pair {
     loss_rate: f64,
     /// Added to each direction.
     extra_delay: Duration,
+    /// Whether the second end does not run. Its datagrams wait, as in a socket's buffer.
+    is_receiver_stalled: bool,
 }
 
 impl Pair {
@@ -57,6 +59,7 @@ impl Pair {
             datagram_count: 0,
             loss_rate: 0.02,
             extra_delay: Duration::ZERO,
+            is_receiver_stalled: false,
         };
         pair.run_for(1_000);
         for index in [0, 1] {
@@ -69,14 +72,16 @@ impl Pair {
         let mut buffer = [0; MAX_DATAGRAM_LENGTH];
         for _ in 0..duration_ms {
             self.now += TICK;
-            while let Some(entry) = self.in_flight.first_entry()
-                && entry.key().0 <= self.now
-            {
-                let (index, datagram) = entry.remove();
+            let running_count = 2 - usize::from(self.is_receiver_stalled);
+            let arrived = (self.in_flight)
+                .extract_if(..=(self.now, usize::MAX), |_, (index, _)| {
+                    *index < running_count
+                });
+            for (_, (index, datagram)) in arrived {
                 let source = build_member(1 - index).address;
                 _ = self.links[index].handle_datagram(self.now, source, &datagram, &mut self.rng);
             }
-            for (index, link) in self.links.iter_mut().enumerate() {
+            for (index, link) in self.links[..running_count].iter_mut().enumerate() {
                 link.handle_timeout(self.now, &mut self.rng);
                 while let Some((_, length)) = link.poll_transmit(self.now, &mut buffer) {
                     assert!(length <= MAX_BULK_DATAGRAM_LENGTH);
@@ -128,6 +133,21 @@ fn link_carries_20_megabytes_a_second_despite_loss_and_reordering() {
     assert_eq!(events, expected);
     let segment_count = 60_000_000 / GATEWAY_PROFILE.stream_limits.max_segment_length;
     assert!(pair.datagram_count < segment_count * 11 / 10);
+}
+
+/// Each pair of gateways needs 5 MB/s at 100,000 sites.
+#[test]
+fn link_carries_5_megabytes_a_second_to_a_gateway_that_stalls_half_of_the_time() {
+    const MESSAGE_COUNT: u8 = 15;
+    let mut pair = Pair::connect();
+    (0..MESSAGE_COUNT).for_each(|byte| pair.send_reliable_message(&[byte; 1_000_000]));
+    for is_receiver_stalled in [true, false].repeat(6) {
+        pair.is_receiver_stalled = is_receiver_stalled;
+        pair.run_for(250);
+    }
+    let events = pair.take_events(1);
+    let message_count = events.iter().filter(|event| event.contains(" x ")).count();
+    assert_eq!(message_count, usize::from(MESSAGE_COUNT));
 }
 
 #[test]
