@@ -26,14 +26,19 @@ pub fn interpolate_reading(
         && increases_wh
             .iter()
             .all(|wh| limits.is_plausible(*wh, gap_ms));
-    let is_observed = gap_ms <= MAX_STALL_MS + 2 * first.request_cycle.as_millis() as u64
-        || increases_wh[0] + increases_wh[1] <= limits.get_tolerance_wh();
+    let has_timer_expired = gap_ms > MAX_STALL_MS + 2 * first.request_cycle.as_millis() as u64;
+    let is_observed =
+        !has_timer_expired || increases_wh[0] + increases_wh[1] <= limits.get_tolerance_wh();
     if !is_continuous || !is_observed {
         return None;
     }
     let values_wh = [0, 1].map(|index| {
         let sign = [1, -1][index];
-        let powers_w = [first, second].map(|reading| (sign * reading.power.0).max(0) as f64);
+        let mut powers_w = [first, second].map(|reading| (sign * reading.power.0).max(0) as f64);
+        // A lower second power has not flowed since the first one ended, because the battery was idle in between.
+        if has_timer_expired && powers_w[1] < powers_w[0] {
+            powers_w[1] = 0.0;
+        }
         let share = compute_share(powers_w, increases_wh[index], elapsed_ms, gap_ms);
         start.to_array()[index] + (share * increases_wh[index] as f64).round() as i64
     });
@@ -115,6 +120,8 @@ mod tests {
             // It has expired after 2 s, and the same power or its reversal has begun just before the second reading.
             ((100, 5_210, 7_000), 5_000, Some((5_200, 7_000))),
             ((-100, 5_200, 7_010), 5_000, Some((5_200, 7_000))),
+            // The second power is the noise of an idle battery.
+            ((5, 5_150, 7_000), 20_000, Some((5_150, 7_000))),
             ((100, 7_000, 7_000), 20_000, None),
             ((100, 300, 0), 4_000, None),
             ((100, 90_000, 7_000), 4_000, None),

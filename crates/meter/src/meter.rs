@@ -245,9 +245,13 @@ impl Meter {
         let is_after_gap = std::mem::take(&mut self.is_in_gap);
         for (index, register) in self.registers.iter_mut().enumerate() {
             register.advance(motion, index);
+            // No count will replace the estimate of a register that is reset.
+            if values_wh[index] < register.state.value_wh && register.state.estimated_wh == 0 {
+                (register.uncounted).subtract_energy(std::mem::take(&mut register.late_power_wh));
+            }
         }
         let (explanations, is_doubtful) = self.explain_values(motion, values_wh, id, limits);
-        self.handle_counts(explanations, limits);
+        self.handle_counts(motion, explanations, limits);
         // Counts in both directions show a reversal that the two power readings do not.
         let has_reversed = (0..2).all(|index| {
             explanations[index].cause == Cause::Count
@@ -366,7 +370,7 @@ impl Meter {
     }
 
     /// Learns the refresh period. Energy that one register counts against the power readings is not missing from the other.
-    fn handle_counts(&mut self, explanations: [Explanation; 2], limits: Limits) {
+    fn handle_counts(&mut self, motion: &Motion, explanations: [Explanation; 2], limits: Limits) {
         for (index, Explanation { cause, energy_wh }) in explanations.into_iter().enumerate() {
             if cause != Cause::Count {
                 continue;
@@ -377,9 +381,15 @@ impl Meter {
                 period_ms => self.refresh_period_ms.max(period_ms.unwrap_or(0)),
             };
             let excess_wh = energy_wh - register.get_range_wh(limits).end();
-            if excess_wh > 0 && explanations[1 - index].cause == Cause::Unchanged {
-                let other = &mut self.registers[1 - index].uncounted;
-                other.subtract_energy(energy_wh as f64 * (1.0 + RELATIVE_ERROR));
+            if explanations[1 - index].cause != Cause::Unchanged {
+                continue;
+            }
+            let other = &mut self.registers[1 - index];
+            if excess_wh > 0 {
+                (other.uncounted).subtract_energy(energy_wh as f64 * (1.0 + RELATIVE_ERROR));
+            }
+            if self.refresh_period_ms == 0 && !motion.is_flowing[1 - index] {
+                other.late_power_wh = (other.uncounted.likely_wh - limits.step_wh as f64).max(0.0);
             }
         }
     }

@@ -63,6 +63,8 @@ pub(super) struct Register {
     pub unobserved_ms: u64,
     /// The integrated power since the last valid value.
     pub uncounted: Estimate,
+    /// The part of `uncounted` that was probably a late power reading, because the meter has since counted promptly without it.
+    pub late_power_wh: f64,
     /// The part of `age_ms` since the battery began to move in this direction.
     pub moving_ms: u64,
     /// Whether a reading since the last valid value had none.
@@ -81,6 +83,7 @@ impl Register {
             age_ms: u64::from(state.age_s) * 1_000,
             unobserved_ms: u64::from(state.unobserved_s) * 1_000,
             uncounted: Estimate::from_stored(state.estimated_wh),
+            late_power_wh: 0.0,
             moving_ms: 0,
             is_interrupted: false,
             run: Run::default(),
@@ -288,6 +291,7 @@ impl Register {
         self.unobserved_ms = 0;
         (self.state.value_wh, self.state.estimated_wh) = (value_wh, 0);
         (self.uncounted, self.moving_ms) = (Estimate::default(), 0);
+        self.late_power_wh = 0.0;
         self.is_interrupted = false;
     }
 }

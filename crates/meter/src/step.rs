@@ -98,12 +98,14 @@ impl Step<'_> {
             return self.explain_by_estimate(index, Cause::Missing);
         }
         let mut candidates = Vec::from_iter(self.find_count(index));
-        // A count is in doubt only if a discontinuity or a reading without a value precedes it.
-        if candidates.is_empty() || register.unobserved_ms == 0 {
+        // A count is in doubt only if a discontinuity or a reading without a value precedes it, and the power readings exclude it.
+        let range_wh = register.get_range_wh(self.limits);
+        if (candidates.iter())
+            .all(|count| register.unobserved_ms == 0 && !range_wh.contains(&count.energy_wh))
+        {
             candidates.extend(self.find_return(index));
         }
-        let min_wh =
-            register.get_range_wh(self.limits).start() - self.limits.get_sampling_error_wh();
+        let min_wh = range_wh.start() - self.limits.get_sampling_error_wh();
         if (candidates.iter()).all(|found| {
             found.cause == Cause::Count && register.is_interrupted && found.energy_wh < min_wh
         }) {

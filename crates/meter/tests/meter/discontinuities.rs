@@ -259,6 +259,33 @@ fn reset_during_a_reversal_is_not_counted_again_after_a_restart() {
 }
 
 #[test]
+fn reset_bills_no_energy_that_only_a_late_power_reading_has_shown() {
+    // The battery reverses at 5 s, and the power register shows that 2 s later.
+    let readings = (0..30).map(|second| {
+        let power_w = if second < 7 { -POWER_W } else { POWER_W / 10 };
+        let values_wh = match second {
+            ..=5 => [5_000_000, 7_000_000 + 200 * second],
+            6..20 => [5_000_000 + 20 * (second - 5), 7_001_000],
+            _ => [20 * (second - 19), 0],
+        };
+        (second, power_w, values_wh)
+    });
+    assert_eq!(measure_registers_wh(readings), [480, 1_000]);
+}
+
+#[test]
+fn count_after_a_reset_is_no_return_to_a_small_former_value() {
+    let readings = [
+        (0, 0, [400, 50]),
+        (1, 0, [0, 0]),
+        (2, -POWER_W / 3, [0, 10]),
+        (3, -POWER_W, [0, 205]),
+        (4, -POWER_W, [0, 405]),
+    ];
+    assert_eq!(measure_registers_wh(readings), [0, 405]);
+}
+
+#[test]
 fn noisy_power_bills_nothing_to_a_register_that_has_never_counted() {
     let readings = (0..=100).map(|second| (second, 8_000 * (second % 2), [0, 50 + second]));
     assert_eq!(measure_registers_wh(readings), [0, 100]);
