@@ -135,7 +135,17 @@ impl Step<'_> {
         is_count.then_some(Explanation { cause, energy_wh })
     }
 
+    /// The bound of a return grows for as long as the battery idles, so the value of a further discontinuity can meet it by
+    /// chance. If both registers have left their values, far more energy than the power readings show takes the return of both.
     fn find_return(&self, index: usize) -> Option<Explanation> {
+        self.find_plausible_return(index).filter(|found| {
+            !self.registers[index].is_surprising(found.energy_wh, self.limits)
+                || self.registers[1 - index].state.former_value_wh == 0
+                || self.find_plausible_return(1 - index).is_some()
+        })
+    }
+
+    fn find_plausible_return(&self, index: usize) -> Option<Explanation> {
         let (register, cause) = (&self.registers[index], Cause::Return);
         let state = register.state;
         let age_ms = u64::from(state.former_age_s) * 1_000 + register.age_ms;
@@ -145,6 +155,7 @@ impl Step<'_> {
         let energy_wh = count_wh - state.former_billed_wh;
         // The values after a jump may also rise to the former one.
         let is_return = state.former_value_wh != 0
+            && self.values_wh[index] != 0
             && self.limits.is_plausible(count_wh, age_ms)
             && !(state.has_jumped
                 && register.can_count(self.values_wh[index] - state.value_wh, self.limits));

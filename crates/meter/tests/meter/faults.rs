@@ -616,7 +616,14 @@ fn fault_combinations_that_release_0_3_0_misjudged_keep_the_bill_near_the_true_e
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-/// A known issue: about 1 in 4,000 seeds exceeds the bound. These have registers that refresh every 30 s.
+/// A reset or a replacement at a low power is followed by another, whose value one register could reach from its former one.
+#[test]
+fn second_discontinuity_is_no_return_of_a_single_register() {
+    let failures = list_failures([6_994, 19_601, 23_975, 28_026, 33_086, 43_314]);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// A known issue: about 1 in 2,000 seeds exceeds the bound. These have registers that refresh every 30 s.
 #[test]
 #[should_panic(expected = "max_error_wh = ")]
 fn rare_fault_combinations_keep_the_bill_near_the_true_energy() {
