@@ -31,9 +31,6 @@ pub struct StreamLimits {
     pub max_window: usize,
     /// The segments from the oldest unacknowledged one. Both ends must have the same.
     pub max_sequence_span: usize,
-    /// Whether only the first timeout of a silence shrinks the window. A stalled peer causes one timeout after another
-    /// without any loss, and a large window needs many round trips to recover. See `journal/bulk-links.md`.
-    pub tolerates_stalls: bool,
 }
 
 impl StreamLimits {
@@ -43,7 +40,6 @@ impl StreamLimits {
         max_backlog_length: MAX_RELIABLE_BACKLOG,
         max_window: 256,
         max_sequence_span: MAX_SEQUENCE_SPAN,
-        tolerates_stalls: false,
     };
 }
 
@@ -97,8 +93,6 @@ pub struct Stream {
     first_losses: (u8, Instant),
     backlog_length: usize,
     window: Window,
-    /// Whether a loss has shrunk it since the newest arrival.
-    has_window_shrunk: bool,
     /// Starts with the first missing segment, whose number is `next_sequence`.
     incoming: VecDeque<Option<Vec<u8>>>,
     next_sequence: u16,
@@ -124,7 +118,6 @@ impl Stream {
             first_losses: Default::default(),
             backlog_length: 0,
             window: Window::new(limits.max_window),
-            has_window_shrunk: false,
             incoming: VecDeque::new(),
             next_sequence: 0,
             received_bytes: Vec::new(),
@@ -256,10 +249,7 @@ impl Stream {
         }
         self.in_flight_count -= lost_count;
         self.lost_count += lost_count;
-        if lost_count > 0 && !(self.limits.tolerates_stalls && self.has_window_shrunk) {
-            self.window.handle_losses(lost_count);
-            self.has_window_shrunk = true;
-        }
+        self.window.handle_losses(lost_count);
     }
 
     /// Returns whether this acknowledgement has emptied the backlog.
@@ -290,7 +280,6 @@ impl Stream {
         }
         (self.window).handle_arrivals(arrived_count, self.in_flight_count);
         self.in_flight_count -= arrived_count;
-        self.has_window_shrunk &= arrived_count == 0;
 
         let was_awaiting_reply = self.is_awaiting_reply();
         while let Some(segment) =
