@@ -59,3 +59,31 @@ applied the log. I suspected the new wait for bundles, but no message was waitin
 The stream relied on the link's timer, which each probe sets anew. Once the probe's round trip and the timeout together exceed the period of 250 ms, it
 may never expire. Three later segments reveal a loss too, but none follows the last one, or a window that is lost whole. Each probe now also repeats the segments that are overdue by a
 further period. Both seeds pass with that, and the test loses a last segment at round trips of up to 600 ms.
+
+## A gateway that stalls
+
+At 100,000 sites, a run with a starved gateway saved in a median of 27 s, and in over 40 s while the leader was paused. The diff since the run of 16 s has no
+added work per receipt. With 5,000 sites on the rig, both builds at once, a gateway used 0.15 to 0.18 ms of CPU per receipt in either, apart from one overloaded interval of the older build.
+The new limit of one segment behind a repeatedly lost one changed no figure of the table below.
+
+A paused leader alone costs little. It does make the starved gateway a part of every majority, and each timeout of one stall halves the window of the link to that gateway.
+In virtual time, with a receiver that runs half of the time in random slices, three seeds each (MB/s):
+
+| Mean slice, loss | In use | Only the first timeout of a silence shrinks the window |
+|---|---|---|
+| None, 2% | 28 to 29 | Not run |
+| 60 ms, 2% | 5.5 to 12 | 13 to 18 |
+| 200 ms, 2% | 0.5 to 9.4 | 9.8 to 16 |
+| 200 ms, 10% | 0.1 to 0.2 | 8.9 to 10 |
+
+100,000 sites need 5 MB/s, so I expected the second column to shorten the saves. It did not on the rig, on 3 busy cores. The leader is paused for 20 s from 9 s after the interval's end,
+and the starved follower is stopped for 0.2 s of every 0.4 s. Each cell is one run, with the median and the slowest save in seconds and the matched links.
+
+| Sites | In use | With that change |
+|---|---|---|
+| 10,000, no starved follower | 15.5, 17.4, 100% | Not run |
+| 20,000 | 19.3, 22.5, 100% | 24.7, 28.1, 96% |
+| 30,000 | 23.8, 27.7, 100% | 24.8, 30.9, 83% |
+
+The emulator was three times as late in the runs with the change, so they do not show that it harms either. A larger window does repeat more segments at each timeout.
+The commit "Keep the window between gateways through a peer's stalls" has it, and it is **not in use**. A run of 100,000 sites with a starved gateway would decide.

@@ -192,7 +192,7 @@ So the count is within a fifth to a third of the protocol's least, and that leas
 | **A period of 1,000 ms** | 27% fewer bytes. With 1,000 simulated sites and a mass fault every 13 s, seeds 71 to 73: a p99 of 2.27 to 2.41 s instead of 2.36 to 2.91 s, and 95.2% of the time within tolerance instead of 96.0% | Recommended for shared hosts. The default stays, because single crashes were not in these runs |
 | Two pulses instead of three | 6,000 sites on 32 quiet cores, three runs each, alternately: p50 0.28 to 0.29 s against 0.28 to 0.30 s, largest overshoot 5.4 to 5.6% against 5.8 to 6.5%, CPU 0.19 to 0.20% for both | Within the noise. `MAX_PULSE_COUNT` stays 3 |
 | One decompression of the signer's key instead of two | It was 1.3% of the main thread's samples | Adopted |
-| The replicas' write at 0.5 to 2.5 s after the header, by site | It was half of the ledger's 1.2 ms per site at an interval's end, all at one instant. Not timed | Adopted. It widens the time in which a lost disk and a crash of all neighbors lose a reading, from 0.5 s to about 0.8 s with six neighbors |
+| The replicas' write at 0.5 to 2.5 s after the header, by site | It was half of the ledger's 1.2 ms per site at an interval's end, all at one instant. Not timed | Adopted, and later [reverted](reading-replicas.md#spread-writes-reverted). It widens the time in which a lost disk and a crash of all neighbors lose a reading, from 0.5 s to about 0.8 s with six neighbors |
 | A setpoint only toward later neighbors, and no prompt acknowledgement | Up to half of the flood's datagrams, by calculation | Not built. A setpoint would no longer test the links, so a loss just before it would be summed up to 0.4 s later |
 | A census that follows the epoch's wave | 3 to 7% of the datagrams, by calculation | Not built |
 | No read of the scale factor below a tenth of the rating | Half of the Modbus round trips | Not built. A change by two decades would exceed the rating for one write |

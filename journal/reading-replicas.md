@@ -86,3 +86,9 @@ Without `history-keys.json` or its former key, a rekeyed site can prove no more 
 its bill exact: its unacknowledged readings, and a *checkpoint* with the registers and the sums of its newest receipt. The key of those
 replicas is split among its neighboring sites, if it has at least two. It needs every share, and files nothing until each neighbor has
 answered or has left its manifest; its log names them. Fewer than all shares reveal nothing, and all of them open no receipt.
+
+## Spread writes, reverted
+
+For a time, each site wrote its neighbors' replicas from 0.5 to 2.5 s after the header, by its id, to spare shared hosts a burst. Until the first neighbor has written,
+a lost disk together with a power loss at all neighbors loses the reading. The registers still hold the total, unless they are reset too, but the interval's price is lost.
+The gain had never been timed, so the writes are at 0.5 s again (`every_neighbor_has_written_the_replicas_1_s_after_a_long_interval`).

@@ -69,4 +69,3 @@ One run each, before the last row of the table above.
 - Below about twice its usual traffic, a site may not recover from a burst: at 48 kbit/s its queue still exceeded 1 s after 90 s.
 - Only a stream detects a black hole. Until then, long unreliable messages and epoch frames are lost on it.
 - Sealed messages, which carry manifest updates to a node without a working link, are not fragmented.
-- `mesh status` does not show a link with a small MTU, since that link works.
