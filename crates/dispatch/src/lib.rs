@@ -50,7 +50,7 @@ pub use offer::{
     STATUS_LANES, UNBALANCED_COUNT_LANE, ZONE_POWER_LANES, list_lane_indexes,
 };
 pub use quantity::OfferQuantity;
-pub use recovery::{RoundedMean, round_mean_percent};
+pub use recovery::{MeanEstimate, RoundedMean, round_mean_percent};
 pub use schedule::Schedule;
 pub use sustain::{compute_noise_bound, discount_sustainable_power};
 pub use timing::LeaseTimes;

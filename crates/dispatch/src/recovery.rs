@@ -1,10 +1,11 @@
 //! The stored energy that the control room sees, and the power that returns it to the charge target.
 //!
-//! That power is public, so it follows from the rounded level alone. `journal/baseline-layers.md` has the measurements.
+//! That power is public, so it follows from the status's rounded level and metered power alone.
+//! `journal/baseline-layers.md` has the measurements.
 
 use crate::offer::{FleetTotals, IN_SERVICE_CAPACITY_LANE};
 use nexbridge_types::baseline::ChargeTarget;
-use nexbridge_types::{Energy, Power};
+use nexbridge_types::{Energy, Instant, Power};
 use std::time::Duration;
 
 /// A change of one site's level by this much moves the mean by at most one step of its rounding.
@@ -12,6 +13,8 @@ const HIDDEN_SITE_PERCENT: f64 = 20.0;
 /// Among fewer sites the sustainable power already shows nearly all that a reader may learn, so the steps are twice as large.
 const MIN_LARGE_SITE_COUNT: f64 = 8.5;
 const MIN_STEP_PERCENT: f64 = 0.25;
+/// The recovery is 0 W within this distance from the target.
+const MAX_RESTING_ERROR_PERCENT: f64 = MIN_STEP_PERCENT / 2.0;
 /// The recovery aims to remove the error within this time, or within two of its periods if that is longer.
 const MIN_RECOVERY_TIME_H: f64 = 0.25;
 
@@ -21,6 +24,15 @@ pub struct RoundedMean {
     percent: f64,
     step_percent: f64,
     capacity: Energy,
+    metered_power: Power,
+}
+
+/// The mean level between two thresholds of its rounding, from the energy that has flowed since it crossed one.
+#[derive(Clone, Copy)]
+pub struct MeanEstimate {
+    percent: f64,
+    mean: RoundedMean,
+    updated_at: Instant,
 }
 
 /// Returns the rounded `percent` of `site_count` equal sites, and the step. A reader who knows the power can time the
@@ -59,15 +71,34 @@ impl RoundedMean {
             totals.get_effective_site_count(),
             [membership_digest, totals.lanes[IN_SERVICE_CAPACITY_LANE]],
         );
+        let report = totals.build_report(Power::ZERO);
         Some(Self {
             percent,
             step_percent,
-            capacity: totals.build_report(Power::ZERO).in_service_capacity,
+            capacity: report.in_service_capacity,
+            metered_power: report.metered_power,
         })
     }
 
     pub fn to_stored_energy(self) -> Energy {
         Energy((self.capacity.0 as f64 * self.percent / 100.0).round() as i64)
+    }
+}
+
+impl MeanEstimate {
+    /// Advances `previous` by the metered energy, and clamps it to within half a step of `mean`.
+    pub fn new(previous: Option<Self>, now: Instant, mean: RoundedMean) -> Self {
+        let percent = previous.map_or(mean.percent, |previous| {
+            let elapsed_h = (now - previous.updated_at).as_secs_f64() / 3_600.0;
+            let discharged_wh = previous.mean.metered_power.0 as f64 * elapsed_h;
+            previous.percent - 100.0 * discharged_wh / mean.capacity.0.max(1) as f64
+        });
+        let half_step = mean.step_percent / 2.0;
+        Self {
+            percent: percent.clamp(mean.percent - half_step, mean.percent + half_step),
+            mean,
+            updated_at: now,
+        }
     }
 
     /// Returns the recovery that follows `power`, which is in force and still lasts for `duration`.
@@ -78,11 +109,10 @@ impl RoundedMean {
         duration: Duration,
     ) -> Power {
         let error = self.percent - f64::from(target.stored_permille) / 10.0;
-        // Without this, a target between two steps would cycle the batteries.
-        if error.abs() <= self.step_percent / 2.0 {
+        if error.abs() <= MAX_RESTING_ERROR_PERCENT {
             return Power::ZERO;
         }
-        let excess_wh = error / 100.0 * self.capacity.0 as f64
+        let excess_wh = error / 100.0 * self.mean.capacity.0 as f64
             - power.0 as f64 * duration.as_secs_f64() / 3_600.0;
         let time_h = MIN_RECOVERY_TIME_H.max(2.0 * f64::from(target.lead_s) / 3_600.0);
         Power((excess_wh / time_h) as i64).clamp(-target.max_power, target.max_power)
@@ -174,28 +204,76 @@ mod tests {
         }
     }
 
-    #[test]
-    fn recovery_reaches_the_target_without_passing_it_and_then_rests() {
-        // The figure is within a step, and the recovery rests within half a step of the target.
-        for (lead_s, site_count, max_error) in [(10, 100, 0.5), (300, 9, 6.0), (3_600, 100, 0.5)] {
-            let capacity_wh = site_count * SITE_CAPACITY_WH;
-            let target = ChargeTarget {
-                stored_permille: 500,
-                max_power: Power(i64::from(capacity_wh) / 10),
-                lead_s,
-            };
-            let (mut percent, mut power) = (30.0, Power::ZERO);
-            let period = Duration::from_secs(lead_s.into());
-            for _ in 0..86_400 / lead_s {
-                let next = round_mean(site_count, percent, 1)
-                    .compute_recovery_power(target, power, period);
-                assert!(next.0.abs() <= target.max_power.0);
-                percent -= power.0 as f64 * f64::from(lead_s) / 36.0 / f64::from(capacity_wh);
-                assert!(percent <= 50.0 + max_error, "{percent} at {lead_s} s");
-                power = next;
+    /// Returns the true level and the recovery, every 10 s of a day without losses. Regulation adds `regulation_rate`, in
+    /// capacities per hour, and reverses every 10 minutes.
+    fn simulate_day(
+        (site_count, digest): (i32, i32),
+        lead_s: u32,
+        mut percent: f64,
+        regulation_rate: f64,
+    ) -> Vec<(f64, Power)> {
+        let capacity_wh = f64::from(site_count * SITE_CAPACITY_WH);
+        let target = ChargeTarget {
+            stored_permille: 500,
+            max_power: Power(capacity_wh as i64 / 10),
+            lead_s,
+        };
+        let (mut estimate, mut power, mut next_power) = (None, Power::ZERO, Power::ZERO);
+        let simulate_step = |time_s: u32| {
+            let is_decision_due = time_s.is_multiple_of(lead_s);
+            if is_decision_due {
+                power = next_power;
             }
-            assert!(percent >= 50.0 - max_error, "{percent} at {lead_s} s");
-            assert_eq!(power, Power::ZERO);
+            let sign = if time_s % 1_200 < 600 { 1.0 } else { -1.0 };
+            let mean = RoundedMean {
+                metered_power: power + Power((sign * regulation_rate * capacity_wh) as i64),
+                ..round_mean(site_count, percent, digest)
+            };
+            let now = Instant(u64::from(time_s) * 1_000_000);
+            let current = *estimate.insert(MeanEstimate::new(estimate, now, mean));
+            if is_decision_due {
+                let period = Duration::from_secs(lead_s.into());
+                next_power = current.compute_recovery_power(target, power, period);
+                assert!(next_power.0.abs() <= target.max_power.0);
+            }
+            percent -= mean.metered_power.0 as f64 / 3.6 / capacity_wh;
+            (percent, power)
+        };
+        (0..86_400).step_by(10).map(simulate_step).collect()
+    }
+
+    /// Among 9 sites, the target lies halfway between two figures.
+    const STEPS_BY_SITE_COUNT: [(i32, f64); 3] = [(5, 8.0), (9, 4.0), (100, 0.25)];
+
+    #[test]
+    fn recovery_reaches_the_target_within_half_a_step_and_then_rests() {
+        for (site_count, step) in STEPS_BY_SITE_COUNT {
+            let max_error = step / 2.0 + 0.2;
+            for (lead_s, digest) in [10, 300, 3_600].into_iter().cycle().zip(0..60) {
+                let samples = simulate_day((site_count, digest), lead_s, 30.0, 0.0);
+                let peak = samples.iter().map(|sample| sample.0).fold(0.0, f64::max);
+                let (percent, power) = samples[samples.len() - 1];
+                assert!(
+                    peak <= 50.0 + max_error && percent >= 50.0 - max_error,
+                    "{site_count} sites reach {peak}% and end at {percent}% with a lead of {lead_s} s"
+                );
+                assert_eq!(power, Power::ZERO);
+            }
+        }
+    }
+
+    #[test]
+    fn regulation_leaves_the_average_level_within_half_a_step_of_the_target() {
+        for (site_count, step) in STEPS_BY_SITE_COUNT {
+            for digest in 0..20 {
+                let samples = simulate_day((site_count, digest), 300, 70.0, 0.1);
+                let last_hour = &samples[samples.len() - 360..];
+                let average = last_hour.iter().map(|sample| sample.0).sum::<f64>() / 360.0;
+                assert!(
+                    (average - 50.0).abs() <= step / 2.0 + 0.2,
+                    "{site_count} sites average {average}%"
+                );
+            }
         }
     }
 }

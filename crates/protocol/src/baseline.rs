@@ -4,7 +4,7 @@
 //! runs, which order that is, and the recovery, which a node bounds by its order.
 
 use crate::StatedTime;
-use nexbridge_dispatch::RoundedMean;
+use nexbridge_dispatch::{MeanEstimate, RoundedMean};
 use nexbridge_types::baseline::{BaselineOrder, ChargeTarget, HeldBaseline, STEP_LEAD};
 use nexbridge_types::{FleetTime, Instant, MeshTime, Power, Setpoint, StopState};
 use serde::{Deserialize, Serialize};
@@ -83,6 +83,8 @@ pub struct Baseline {
     power: Option<BaselinePower>,
     evaluated_at: MeshTime,
     pub next_change_at: Option<Instant>,
+    /// Every gateway keeps it, so that it outlasts a change of the initiator.
+    mean: Option<MeanEstimate>,
 }
 
 impl Baseline {
@@ -107,6 +109,11 @@ impl Baseline {
         stated: Option<StatedTime>,
     ) {
         self.announced = announced.zip(stated.and_then(StatedTime::to_anchored_time));
+    }
+
+    /// For a gateway. `mean` is that of its newest lease.
+    pub fn handle_mean(&mut self, now: Instant, mean: Option<RoundedMean>) {
+        self.mean = mean.map(|mean| MeanEstimate::new(self.mean, now, mean));
     }
 
     pub fn get_power(&self, stop: StopState) -> Option<BaselinePower> {
@@ -181,13 +188,13 @@ impl Baseline {
         (self.power, self.evaluated_at) = (Some(power), time);
     }
 
-    /// For the initiator. `mean` is that of its newest lease, if that holds the command.
+    /// For the initiator. `holds_command` is whether its newest lease does, and is still valid.
     pub fn build_announcement(
         &self,
         now: Instant,
         stated: StatedTime,
         stop: StopState,
-        mean: Option<RoundedMean>,
+        holds_command: bool,
     ) -> Option<AnnouncedBaseline> {
         let (order, time) = (self.get_order()?, stated.to_anchored_time()?);
         let previous = self.announced.map(|(announced, _)| announced);
@@ -198,6 +205,7 @@ impl Baseline {
             return None;
         }
         let previous_recovery = previous.and_then(|previous| previous.recovery);
+        let mean = self.mean.filter(|_| holds_command);
         Some(AnnouncedBaseline {
             sequence: if now - self.received_at? < SPREAD_TIME {
                 previous?.sequence
@@ -216,7 +224,7 @@ fn advance_recovery(
     previous: Option<Recovery>,
     target: ChargeTarget,
     stated: StatedTime,
-    mean: Option<RoundedMean>,
+    mean: Option<MeanEstimate>,
 ) -> Option<Recovery> {
     let (lead_ms, max_w) = (u64::from(target.lead_s) * 1_000, target.max_power.0);
     let previous = previous.filter(|previous| previous.target_permille == target.stored_permille);

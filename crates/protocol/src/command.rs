@@ -244,6 +244,10 @@ impl Command {
             return false;
         }
         let commanded_power = self.flood.get_commanded_power(now);
+        let mean = (self.controller.is_none())
+            .then(|| RoundedMean::new(&lease.totals, origin.membership_digest))
+            .flatten();
+        self.flood.baseline.handle_mean(now, mean);
         self.newest_lease = Some(HeldLease {
             result_id,
             initiator: origin.initiator,
@@ -279,9 +283,7 @@ impl Command {
                 holds_command: lease.holds_command,
                 is_in_service: lease.offer.is_in_service(),
                 commanded_power,
-                stored_energy: (self.controller.is_none())
-                    .then(|| RoundedMean::new(&lease.totals, origin.membership_digest))
-                    .and_then(|mean| Some(mean?.to_stored_energy())),
+                stored_energy: mean.map(RoundedMean::to_stored_energy),
                 ..lease.totals.build_report(target)
             }));
         }
@@ -343,11 +345,10 @@ impl Command {
         if stop.is_stopped {
             return Operation::Stopped(stop.sequence);
         }
-        let lease =
-            (self.newest_lease.as_ref()).filter(|held| held.has_quorum && now < held.get_end());
-        let mean = lease.and_then(|held| RoundedMean::new(&held.totals, held.membership_digest));
+        let holds_command = (self.newest_lease.as_ref())
+            .is_some_and(|held| held.has_quorum && now < held.get_end());
         let baseline = &self.flood.baseline;
-        match time.and_then(|time| baseline.build_announcement(now, time, stop, mean)) {
+        match time.and_then(|time| baseline.build_announcement(now, time, stop, holds_command)) {
             Some(announced) => Operation::Baseline(announced),
             None if baseline.activates_fleet(stop) => Operation::PendingBaseline,
             None => Operation::SetpointsOnly,
