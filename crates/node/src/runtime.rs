@@ -106,7 +106,7 @@ impl Runtime {
             id.is_gateway().then_some(secret),
         );
         services.push(Box::new(stop_handle.clone()));
-        let baseline_handle = BaselineHandle::open(&data_directory, &parameters, id);
+        let baseline_handle = BaselineHandle::open(&data_directory, node.get_manifest());
         services.push(Box::new(baseline_handle.clone()));
         let event_loop = EventLoop::start(now, node, &mut machine);
         let poll = Poll::new()?;

@@ -5,7 +5,8 @@ use nexbridge_commands::{
     BaselineService, StopService, StopSummary, StoredBaseline, StoredOrders, StoredService,
 };
 use nexbridge_types::{
-    Channel, FleetParameters, Instant, NodeId, SecretKey, Service, ServiceEvent, ServiceOutput,
+    Channel, FleetParameters, Instant, NodeManifest, SecretKey, Service, ServiceEvent,
+    ServiceOutput,
 };
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -52,11 +53,11 @@ impl StopHandle {
 }
 
 impl BaselineHandle {
-    pub(crate) fn open(data_directory: &Path, parameters: &FleetParameters, id: NodeId) -> Self {
+    pub(crate) fn open(data_directory: &Path, manifest: &NodeManifest) -> Self {
         let path = data_directory.join(BASELINE_FILE_NAME);
         let stored = read_optional_file(&path, StoredBaseline::decode);
         Self::new(
-            BaselineService::new(id, parameters, stored.unwrap_or_default()),
+            BaselineService::new(manifest, stored.unwrap_or_default()),
             path,
         )
     }

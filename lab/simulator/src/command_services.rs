@@ -76,12 +76,11 @@ impl CommandServices {
         Self {
             stop: StopService::new(&parameters, stored.unwrap_or_default(), gateway_secret),
             manifest: ManifestService::without_io(manifests.clone()),
-            manifests,
             baseline: BaselineService::new(
-                excerpt.member.id,
-                &parameters,
+                &manifests.get_node_manifest(),
                 baseline.unwrap_or_default(),
             ),
+            manifests,
             stop_writer: FileWriter::default(),
             baseline_writer: FileWriter::default(),
         }

@@ -10,8 +10,8 @@ use crate::{OrderId, Refusal, RefusalCode, StoredService, UnconfirmedOrder};
 use nexbridge_types::baseline::{BaselineOrder, HeldBaseline, RECOVERY_LEAD_RANGE_S};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{
-    Channel, FleetParameters, GatewaySet, Instant, NodeId, Service, ServiceEvent, ServiceOutput,
-    Signed,
+    Channel, FleetParameters, GatewaySet, Instant, Member, NodeId, NodeManifest, Service,
+    ServiceEvent, ServiceOutput, Signed,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -31,7 +31,7 @@ enum Message {
     Order(Signed<BaselineOrder>),
     /// The sender has refused an order, and its keys have changed since.
     Request,
-    /// Between gateways.
+    /// From or to a gateway.
     Progress {
         floor: u64,
         stored_sequence: u64,
@@ -100,8 +100,10 @@ pub struct BaselineService {
     operator_keys: Vec<SignerKey>,
     gateways: GatewaySet,
     order: Option<Arc<Signed<BaselineOrder>>>,
-    /// At a gateway, the highest sequence that any gateway has admitted. It outlasts that order's key.
+    /// The highest sequence that any gateway has admitted. It outlasts that order's key. A gateway's sites only keep a copy.
     floor: u64,
+    /// At a gateway, the floor that each of its sites has stated.
+    site_floors: BTreeMap<NodeId, u64>,
     has_refused_order: bool,
     /// The edits of the held order, and the one that this gateway votes for until the given time.
     proposals: Vec<Proposal>,
@@ -118,14 +120,16 @@ pub struct BaselineService {
 
 impl BaselineService {
     /// `stored` is the default at a node without a readable file.
-    pub fn new(id: NodeId, parameters: &FleetParameters, stored: StoredBaseline) -> Self {
+    pub fn new(manifest: &NodeManifest, stored: StoredBaseline) -> Self {
+        let parameters = &manifest.parameters;
         let mut service = Self {
-            id,
+            id: manifest.member.id,
             fleet_id: parameters.fleet_id,
             operator_keys: parameters.operator_keys.clone(),
             gateways: parameters.gateways,
             order: None,
             floor: stored.floor,
+            site_floors: BTreeMap::new(),
             has_refused_order: false,
             proposals: Vec::new(),
             vote: None,
@@ -136,6 +140,7 @@ impl BaselineService {
             store_poll_at: None,
             outputs: VecDeque::new(),
         };
+        service.set_neighbors(&manifest.neighbors);
         if let Some(order) = stored.order {
             service.merge_order(order);
         }
@@ -151,7 +156,37 @@ impl BaselineService {
     pub fn get_held(&self) -> HeldBaseline {
         HeldBaseline {
             order: self.order.clone(),
-            highest_sequence: self.floor.max(self.get_sequence()),
+            highest_sequence: self.get_min_sequence().max(self.get_sequence()),
+        }
+    }
+
+    /// At a site, the announcements decide whether an order is superseded.
+    fn get_min_sequence(&self) -> u64 {
+        if self.id.is_gateway() { self.floor } else { 0 }
+    }
+
+    fn set_neighbors(&mut self, neighbors: &[Member]) {
+        let ids = || neighbors.iter().map(|member| member.id);
+        self.peers.retain(|peer, _| ids().any(|id| id == *peer));
+        let sites = ids().filter(|id| self.id.is_gateway() && !id.is_gateway());
+        let floors = sites.map(|id| (id, self.site_floors.get(&id).copied().unwrap_or(0)));
+        self.site_floors = floors.collect();
+    }
+
+    /// Returns the highest floor that most of this gateway's sites have reached. No signature vouches for a site's.
+    fn find_majority_floor(&self) -> u64 {
+        let mut floors = Vec::from_iter(self.site_floors.values().copied());
+        floors.sort_unstable();
+        let index = floors.len() / 2;
+        floors.into_iter().nth_back(index).unwrap_or(0)
+    }
+
+    fn raise_floor(&mut self, floor: u64) {
+        if floor > self.floor {
+            self.floor = floor;
+            let min_sequence = self.get_min_sequence();
+            (self.order).take_if(|order| order.value.sequence < min_sequence);
+            self.apply_change();
         }
     }
 
@@ -239,7 +274,7 @@ impl BaselineService {
         let get_key =
             |signed: &Signed<BaselineOrder>| (signed.value.sequence, signed.signature.to_bytes());
         let order = &signed.value;
-        if order.sequence < self.floor
+        if order.sequence < self.get_min_sequence()
             || self.order.as_deref().map(get_key) >= Some(get_key(&signed))
         {
             return false;
@@ -286,7 +321,10 @@ impl BaselineService {
                 floor,
                 stored_sequence,
             };
-            self.send_message(&message, |peer| peer.is_gateway() && is_recipient(peer));
+            let is_gateway = self.id.is_gateway();
+            self.send_message(&message, |peer| {
+                (is_gateway || peer.is_gateway()) && is_recipient(peer)
+            });
         }
     }
 
@@ -299,18 +337,18 @@ impl BaselineService {
                 }
             }
             Message::Request => self.send_order(|peer| peer == sender),
-            _ if !self.id.is_gateway() || !sender.is_gateway() => {}
             Message::Progress {
                 floor,
                 stored_sequence,
-            } => {
+            } if sender.is_gateway() => {
                 self.peers.insert(sender, stored_sequence);
-                if floor > self.floor {
-                    self.floor = floor;
-                    self.order.take_if(|order| order.value.sequence < floor);
-                    self.apply_change();
-                }
+                self.raise_floor(floor);
             }
+            Message::Progress { floor, .. } => {
+                (self.site_floors.entry(sender)).and_modify(|stated| *stated = floor);
+                self.raise_floor(self.find_majority_floor());
+            }
+            _ if !self.id.is_gateway() || !sender.is_gateway() => {}
             Message::Proposal {
                 id,
                 replaced_sequence,
@@ -386,8 +424,7 @@ impl Service for BaselineService {
                 }
             }
             ServiceEvent::ManifestChanged(manifest) => {
-                let neighbors = &manifest.neighbors;
-                (self.peers).retain(|peer, _| neighbors.iter().any(|member| member.id == *peer));
+                self.set_neighbors(&manifest.neighbors);
                 self.apply_parameters(&manifest.parameters);
             }
             _ => {}

@@ -4,8 +4,9 @@ use nexbridge_types::SecretKey;
 
 const NOW: Instant = Instant(0);
 const SITE: usize = 3;
+const NODE_COUNT: usize = 6;
 
-/// Three gateways and a site.
+/// Three gateways and three sites, from the index `SITE` on. The manifest links them all.
 struct Mesh {
     parameters: FleetParameters,
     nodes: Vec<BaselineService>,
@@ -17,7 +18,7 @@ struct Mesh {
 
 fn get_id(index: usize) -> NodeId {
     match index {
-        SITE => NodeId(0),
+        SITE.. => NodeId((index - SITE) as u32),
         _ => NodeId::from_gateway_index(index as u8),
     }
 }
@@ -26,16 +27,32 @@ fn get_other_secret() -> SecretKey {
     SecretKey::from_bytes([77; 32])
 }
 
+fn start_node(
+    index: usize,
+    parameters: &FleetParameters,
+    stored: StoredBaseline,
+) -> BaselineService {
+    let mut neighbors = build_manifest((NODE_COUNT - SITE) as u32).members;
+    let position = neighbors
+        .iter()
+        .position(|member| member.id == get_id(index));
+    let manifest = NodeManifest {
+        parameters: parameters.clone(),
+        member: neighbors.remove(position.unwrap()),
+        neighbors,
+    };
+    BaselineService::new(&manifest, stored)
+}
+
 impl Mesh {
     fn new() -> Self {
         let mut parameters = build_manifest(1).parameters;
         parameters.gateways = GatewaySet(0b111);
         (parameters.operator_keys).push(get_other_secret().derive_public_keys().signing);
-        let start_node =
-            |index| BaselineService::new(get_id(index), &parameters, Default::default());
+        let start_empty_node = |index| start_node(index, &parameters, Default::default());
         Self {
-            nodes: (0..=SITE).map(start_node).collect(),
-            files: vec![None; SITE + 1],
+            nodes: (0..NODE_COUNT).map(start_empty_node).collect(),
+            files: vec![None; NODE_COUNT],
             links: Vec::new(),
             message_count: 0,
             now: NOW,
@@ -59,7 +76,7 @@ impl Mesh {
 
     fn exchange_messages(&mut self) {
         while let Some((index, output)) =
-            (0..=SITE).find_map(|index| Some((index, self.nodes[index].poll_output(NOW)?)))
+            (0..NODE_COUNT).find_map(|index| Some((index, self.nodes[index].poll_output(NOW)?)))
         {
             if let ServiceOutput::SendReliable { peer, payload } = output
                 && let Some(&(_, recipient)) =
@@ -84,8 +101,7 @@ impl Mesh {
         let stored = self.files[index]
             .as_ref()
             .map(|content| StoredBaseline::decode(content).unwrap());
-        self.nodes[index] =
-            BaselineService::new(get_id(index), &self.parameters, stored.unwrap_or_default());
+        self.nodes[index] = start_node(index, &self.parameters, stored.unwrap_or_default());
         self.links.retain(|link| link.0 != index && link.1 != index);
     }
 
@@ -114,8 +130,9 @@ impl Mesh {
         self.nodes[index].submit_order(self.now, order)
     }
 
+    /// Those of the gateways and the first site.
     fn list_sequences(&self) -> Vec<u64> {
-        self.nodes
+        self.nodes[..=SITE]
             .iter()
             .map(BaselineService::get_sequence)
             .collect()
@@ -217,6 +234,34 @@ fn removal_of_the_newest_key_revives_no_earlier_order_at_a_gateway() {
     assert_eq!(mesh.nodes[2].get_held().highest_sequence, 6);
     mesh.commit_order(2, 7, &OPERATOR_SECRET);
     assert_eq!(mesh.list_sequences(), [7; 4]);
+}
+
+#[test]
+fn replaced_order_does_not_return_to_a_gateway_with_an_empty_disk() {
+    let mut mesh = Mesh::new();
+    mesh.connect_nodes(&[(0, 3), (0, 4), (0, 5)]);
+    mesh.commit_order(0, 5, &OPERATOR_SECRET);
+    mesh.store_file(5);
+    mesh.restart_node(5);
+    mesh.commit_order(0, 6, &get_other_secret());
+    mesh.parameters.operator_keys.pop();
+    (mesh.nodes.iter_mut()).for_each(|node| node.apply_parameters(&mesh.parameters));
+    [3, 4].into_iter().for_each(|index| mesh.store_file(index));
+    (0..NODE_COUNT).for_each(|index| mesh.restart_node(index));
+    assert_eq!(mesh.nodes[5].get_sequence(), 5);
+    mesh.connect_nodes(&[(0, 5), (0, 3), (0, 4)]);
+    let held = mesh.nodes[0].get_held();
+    assert_eq!((held.order, held.highest_sequence), (None, 6));
+}
+
+#[test]
+fn one_site_raises_no_floor() {
+    let mut mesh = Mesh::new();
+    mesh.commit_order(0, 5, &OPERATOR_SECRET);
+    mesh.nodes[SITE].floor = u64::MAX;
+    mesh.connect_nodes(&[(0, SITE), (SITE, 4)]);
+    assert_eq!(mesh.list_sequences(), [5, 0, 0, 5]);
+    assert_eq!((mesh.nodes[0].floor, mesh.nodes[4].floor), (5, 0));
 }
 
 #[test]

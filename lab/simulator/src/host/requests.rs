@@ -71,7 +71,7 @@ impl Host {
 
     /// A refusal needs no answer, because the alarm that has caused the request stays.
     pub fn submit_anchor(&mut self, (now, time_base): (Instant, TimeBase), request: AnchorRequest) {
-        let (self_id, wall_time) = (self.id, self.clock.read(now, time_base).wall_time);
+        let wall_time = self.clock.read(now, time_base).wall_time;
         let process = self.wake_process(now);
         let body = serde_json::to_vec(&request).expect("a request is valid JSON");
         if let Role::Gateway(gateway, _) = &mut process.role
@@ -82,7 +82,7 @@ impl Host {
             // The process may have no command services, and an anchor needs none.
             let services = OrderServices {
                 stops: &mut StopService::new(parameters, Default::default(), None),
-                baseline: &mut BaselineService::new(self_id, parameters, Default::default()),
+                baseline: &mut BaselineService::new(node.get_manifest(), Default::default()),
             };
             drop((gateway.view).handle_request(now, node, wall_time, services, request));
         }

@@ -55,7 +55,7 @@ impl Gateway {
         node.handle_clock_reading(NOW, reading);
         view.synchronize_node(NOW, &node, FLEET_TIME);
         Self {
-            baseline: BaselineService::new(view.id, &view.parameters, Default::default()),
+            baseline: BaselineService::new(node.get_manifest(), Default::default()),
             stops: StopService::new(&view.parameters, Default::default(), Some(OPERATOR_SECRET)),
             view,
             node,
