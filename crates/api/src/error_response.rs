@@ -27,6 +27,7 @@ impl IntoResponse for ErrorResponse {
             | RefusalCode::StaleGateways
             | RefusalCode::ManualControl
             | RefusalCode::Overridden
+            | RefusalCode::Interrupted
             | RefusalCode::TooManyLimits
             | RefusalCode::Stopped => StatusCode::CONFLICT,
             RefusalCode::RateLimited => StatusCode::TOO_MANY_REQUESTS,

@@ -100,10 +100,12 @@ impl<C: Clone> Hold<C> {
 }
 
 fn find_end<C: Clone>(submission: &Submission<C>) -> Option<HoldEnd> {
-    let oldest_number = submission.operator.lock_issuer().oldest_held_command;
+    let (operator, number) = (&submission.operator, submission.origin.number);
+    let is_replaced =
+        (operator.lock_issuer()).has_ended_hold(number, operator.transmitter.is_offset);
     match submission.get_receipt().find_hold_end() {
         Some(HoldEnd::Superseded) if !submission.is_newest() => Some(HoldEnd::Replaced),
-        None if oldest_number > submission.origin.number => Some(HoldEnd::Replaced),
+        None if is_replaced => Some(HoldEnd::Replaced),
         end => end,
     }
 }

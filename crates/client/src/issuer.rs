@@ -55,6 +55,8 @@ pub(super) struct SignedRequest {
 pub(super) enum Correction {
     /// A rank of the current era above this one.
     Outrank(u64),
+    /// Exactly this rank, with which a plain setpoint takes over from the offsets.
+    Resume(u64),
     WaitForRate,
     /// The issuer has corrected its clock or its gateways.
     SignAgain,
@@ -74,8 +76,10 @@ pub(super) struct Issuer {
     own_rank: u64,
     /// The number of commands that this client has issued. Renewals do not count.
     pub command_count: u64,
-    /// The holds of the commands with a lower number have ended.
-    pub oldest_held_command: u64,
+    /// The holds of the plain setpoints with a lower number have ended.
+    pub oldest_plain_hold: u64,
+    /// The same for the offsets.
+    pub oldest_offset_hold: u64,
 }
 
 impl Issuer {
@@ -90,7 +94,8 @@ impl Issuer {
             is_remote: false,
             own_rank: 0,
             command_count: 0,
-            oldest_held_command: 0,
+            oldest_plain_hold: 0,
+            oldest_offset_hold: 0,
         }
     }
 
@@ -123,6 +128,11 @@ impl Issuer {
             }
             _ => rank,
         }
+    }
+
+    /// Whether a later command of this client has ended the hold of the setpoint with `number`.
+    pub fn has_ended_hold(&self, number: u64, is_offset: bool) -> bool {
+        number < self.oldest_plain_hold || (is_offset && number < self.oldest_offset_hold)
     }
 
     pub fn record_own_rank(&mut self, rank: u64) {
@@ -315,7 +325,12 @@ impl Issuer {
             return None;
         }
         match refusal.code {
-            RefusalCode::StaleSequence => Some(Correction::Outrank(ticket.highest_rank)),
+            RefusalCode::Interrupted if refusal.may_resume => {
+                Some(Correction::Resume(ticket.highest_rank.saturating_add(1)))
+            }
+            RefusalCode::StaleSequence | RefusalCode::Interrupted => {
+                Some(Correction::Outrank(ticket.highest_rank))
+            }
             RefusalCode::RateLimited => Some(Correction::WaitForRate),
             RefusalCode::StaleGateways if self.get_gateways() != request.gateways => {
                 Some(Correction::SignAgain)

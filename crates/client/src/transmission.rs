@@ -125,7 +125,7 @@ impl Transmission {
     pub fn spawn_task(self) {
         let environment = self.transmitter.environment.clone();
         if matches!(self.command, Command::Setpoint { .. }) {
-            let request = self.sign_attempt().ok();
+            let request = self.sign_attempt(None).ok();
             environment.spawn_task(Box::pin(self.send_setpoint(request)));
         } else {
             environment.spawn_task(Box::pin(self.send_order()));
@@ -137,7 +137,7 @@ impl Transmission {
             Some(request) => Ok(request),
             None => {
                 self.request_clock().await;
-                self.sign_attempt()
+                self.sign_attempt(None)
             }
         };
         let issued_by = match request {
@@ -218,7 +218,7 @@ impl Transmission {
         })
     }
 
-    fn sign_attempt(&self) -> Result<SignedRequest, &'static str> {
+    fn sign_attempt(&self, resumed_rank: Option<u64>) -> Result<SignedRequest, &'static str> {
         let mut issuer = self.transmitter.lock_issuer();
         let now = self.transmitter.read_clock();
         self.check_current(now, &issuer)?;
@@ -226,7 +226,7 @@ impl Transmission {
         let Command::Setpoint { power, expires_at } = self.command else {
             panic!("{:?} is signed only once", self.command);
         };
-        let rank = self.choose_rank(now, &issuer, clock);
+        let rank = resumed_rank.unwrap_or_else(|| self.choose_rank(now, &issuer, clock));
         if self.origin.number == issuer.command_count {
             issuer.record_own_rank(rank);
         }
@@ -243,15 +243,21 @@ impl Transmission {
     /// Returns the `issued_by` of the last attempt.
     async fn send_with_retries(&self, mut request: SignedRequest) -> Instant {
         let deadline = self.transmitter.read_clock() + MAX_COMMAND_AGE;
+        let mut resumed_rank = None;
         for retry_count in 0.. {
             let retry_deadline = (retry_count < MAX_RETRY_COUNT).then_some(deadline);
             let Some(correction) = self.send_attempt(&request, retry_deadline).await else {
                 break;
             };
-            if correction == Correction::WaitForRate {
-                (self.transmitter.environment.start_timer(RATE_LIMIT_DELAY)).await;
+            match correction {
+                Correction::WaitForRate => {
+                    (self.transmitter.environment.start_timer(RATE_LIMIT_DELAY)).await;
+                }
+                Correction::Resume(rank) => resumed_rank = Some(rank),
+                Correction::Outrank(_) => resumed_rank = None,
+                Correction::SignAgain => {}
             }
-            let Ok(corrected) = self.sign_attempt() else {
+            let Ok(corrected) = self.sign_attempt(resumed_rank) else {
                 break;
             };
             self.receipts.send_modify(|receipt| {
@@ -313,6 +319,12 @@ impl Transmission {
 
     pub fn end_earlier_holds(&self) {
         let mut issuer = self.transmitter.lock_issuer();
-        issuer.oldest_held_command = issuer.oldest_held_command.max(self.origin.number);
+        let oldest = match self.command {
+            Command::Setpoint { .. } if self.transmitter.is_offset => {
+                &mut issuer.oldest_offset_hold
+            }
+            _ => &mut issuer.oldest_plain_hold,
+        };
+        *oldest = self.origin.number.max(*oldest);
     }
 }

@@ -65,6 +65,8 @@ pub enum RefusalCode {
     ManualControl,
     /// The setpoint has `is_offset`, and a plain one holds.
     Overridden,
+    /// The setpoint is a plain one, and only offsets have followed it. Keep renewing it, and see `may_resume`.
+    Interrupted,
     RateLimited,
     /// The request's body did not arrive in time.
     Timeout,
@@ -100,6 +102,9 @@ pub struct Refusal {
     /// The operator key, in hexadecimal, of the stop in force, or else of the command with `highest_sequence`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub superseding_key: Option<Box<str>>,
+    /// For `interrupted`: whether the client may sign the setpoint again, with the highest rank or sequence plus 1.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_resume: bool,
 }
 
 impl Refusal {
@@ -114,6 +119,7 @@ impl Refusal {
             manifest_revision: None,
             gateway_mask: None,
             superseding_key: None,
+            may_resume: false,
         }
     }
 }

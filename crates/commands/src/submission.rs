@@ -19,6 +19,8 @@ use std::time::Duration;
 const MAX_LEAD_MS: u64 = CONCURRENCY_WINDOW_MS + 100;
 /// It covers a gateway's start and two of a hold's renewals.
 const RENEWAL_GRACE_PERIOD: Duration = Duration::from_secs(8);
+/// Offsets wait this long for an interrupted setpoint to resume. It covers the next renewal of a hold.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A request that a gateway has taken, and whose delivery is open.
 #[derive(Clone, Copy)]
@@ -46,6 +48,8 @@ pub struct SubmissionContext<'a> {
     pub newest: Option<&'a SetpointStatus>,
     /// The highest rank of a setpoint, which the node may know without that setpoint.
     pub setpoint_rank: u64,
+    /// When the gateway last refused a plain setpoint as interrupted.
+    pub interrupted_at: Option<Instant>,
     pub stops: &'a StopSummary,
     /// The newest round, while its figures are fresh.
     pub fresh_report: Option<&'a RoundReport>,
@@ -119,28 +123,58 @@ impl SubmissionContext<'_> {
         }) {
             self.check_age(times.issued_at, time)?;
             check_lead(times.rank, time)?;
+            self.check_interruption(node, setpoint, times.rank, time)?;
             self.check_rank(setpoint, times.rank, time)?;
-            if setpoint.is_offset && node.is_overridden(self.now) {
-                let message = SetpointError::Overridden.to_string();
-                return Err(Refusal::new(RefusalCode::Overridden, message));
-            } else if setpoint.is_offset && self.awaits_renewal(time) {
-                let message =
-                    "this gateway has just started, and a plain setpoint may still be held";
-                return Err(Refusal::new(RefusalCode::Unavailable, message));
+            if setpoint.is_offset {
+                self.check_offset(node, time)?;
             }
         }
         Ok(times)
     }
 
-    /// Whether the newest setpoint from before this gateway's start, or from before a blackout, may be a plain one, whose client has yet to renew it.
-    fn awaits_renewal(&self, time: MeshTime) -> bool {
-        let is_offset = self.newest.is_some_and(|newest| {
-            newest.setpoint.value.is_offset && newest.times.rank >= self.setpoint_rank
-        });
+    /// No offset supersedes a plain setpoint. One that has lapsed or is late takes over from the offsets with a new rank.
+    fn check_interruption(
+        &self,
+        node: &Node,
+        setpoint: &Setpoint,
+        rank: u64,
+        time: MeshTime,
+    ) -> Result<(), Refusal> {
+        let plain_rank = node.get_plain_rank();
+        let is_of_this_era = MeshTime::from_rank(rank).get_era() == time.get_era();
+        let is_newest = rank == plain_rank || (rank > plain_rank && is_of_this_era);
+        // With a new rank, it would take back the control.
+        let is_handed_back = !setpoint.is_remote && node.get_hand_back_rank() >= Some(rank);
+        if setpoint.is_offset
+            || !is_newest
+            || is_handed_back
+            || !(self.stops.state.sequence..self.setpoint_rank).contains(&rank)
+        {
+            return Ok(());
+        }
+        let message = "later offsets are in force, and wait for it to be signed again";
+        Err(Refusal {
+            may_resume: node.is_plain_rank_complete(self.now, rank),
+            ..Refusal::new(RefusalCode::Interrupted, message)
+        })
+    }
+
+    fn check_offset(&self, node: &Node, time: MeshTime) -> Result<(), Refusal> {
+        let is_resuming =
+            (self.interrupted_at).is_some_and(|at| self.now - at < RESUMPTION_TIMEOUT);
+        if is_resuming || node.is_overridden(self.now) {
+            let message = SetpointError::Overridden.to_string();
+            return Err(Refusal::new(RefusalCode::Overridden, message));
+        }
+        // No node stores a setpoint, so after a restart or a blackout only its next renewal shows that it holds.
         let era_age = Duration::from_millis(time.0 - MeshTime::from_era(time.get_era()).0);
-        era_age.min(self.now - self.started_at) < RENEWAL_GRACE_PERIOD
-            && self.setpoint_rank > 0
-            && !is_offset
+        if era_age.min(self.now - self.started_at) < RENEWAL_GRACE_PERIOD
+            && (1..=node.get_plain_rank()).contains(&self.setpoint_rank)
+        {
+            let message = "this gateway has just started, and a plain setpoint may still be held";
+            return Err(Refusal::new(RefusalCode::Unavailable, message));
+        }
+        Ok(())
     }
 
     /// The gateway stores a rank after forwarding it. It covers a crash in between by taking nothing from before its start.

@@ -26,7 +26,7 @@ pub trait Machine {
     /// Follows every battery reading, whether or not `limits` have changed.
     fn save_limits(&mut self, limits: LearnedLimits);
 
-    /// Follows every change at a gateway. The next process passes it to [`Node::restore_command_state`].
+    /// Follows every change while [`Node::must_store_command_state`] holds. The next process passes it to [`Node::restore_command_state`].
     fn save_command_state(&mut self, state: CommandState);
 }
 
@@ -128,9 +128,8 @@ impl EventLoop {
 
     fn save_command_state(&mut self, machine: &mut impl Machine) {
         let state = self.node.get_command_state();
-        if self.node.get_manifest().member.id.is_gateway()
-            && std::mem::replace(&mut self.saved_command_state, state) != state
-        {
+        if state != self.saved_command_state && self.node.must_store_command_state() {
+            self.saved_command_state = state;
             machine.save_command_state(state);
         }
     }

@@ -148,11 +148,24 @@ impl Flood {
             .max(self.get_newest_rank())
     }
 
-    /// For a gateway that holds the command. What it has taken while it was cut off has superseded nothing.
+    /// Returns the highest rank of a plain setpoint.
+    pub fn get_plain_rank(&self) -> u64 {
+        let plain = (self.newest.as_ref()).filter(|held| !held.signed.value.is_offset);
+        (self.discard_rank_ahead(self.ranks.state.plain_rank))
+            .max(plain.map_or(0, |held| held.id.times.rank))
+    }
+
+    /// For a node that holds the command. What it has taken while it was cut off has superseded nothing.
+    pub fn confirm_newest_rank(&mut self) {
+        let time = self.get_time();
+        self.ranks.confirm_rank(self.get_newest_rank(), time);
+        self.ranks.confirm_plain_rank(self.get_plain_rank(), time);
+    }
+
+    /// For a gateway that holds the command.
     /// Most sites have the newest setpoint, and one that was issued in this era covers the ranks of earlier eras.
-    pub fn confirm_newest_rank(&mut self, id: NodeId, voters: GatewaySet, has_most_sites: bool) {
+    pub fn confirm_own_state(&mut self, id: NodeId, voters: GatewaySet, has_most_sites: bool) {
         let state = CommandState {
-            confirmed_rank: self.get_newest_rank(),
             control: self.get_control(),
             ..self.ranks.state
         };
@@ -164,6 +177,13 @@ impl Flood {
         {
             self.ranks.state.verified_era = time.get_era();
         }
+    }
+
+    /// Whether a higher rank than `rank` may have been confirmed before a blackout.
+    pub fn is_unverified(&self, rank: u64) -> bool {
+        let is_renewed = rank == self.get_newest_rank()
+            && self.ranks.state.verified_era == self.get_time().map_or(0, MeshTime::get_era);
+        !is_renewed && (self.get_time()).is_some_and(|time| self.ranks.is_unverified(rank, time))
     }
 
     /// For a gateway. A manual setpoint counts while it is the newest, and for good once it is confirmed.

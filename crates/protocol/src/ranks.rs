@@ -7,12 +7,16 @@ use serde::{Deserialize, Serialize};
 /// Honest clocks of one era differ by less. A rank that is further ahead is of an era that the node does not follow.
 const MAX_CLOCK_ERROR_MS: u64 = 5_000;
 
-/// What a gateway stores about the commands, and tells the other gateways.
+/// What a gateway stores about the commands. Its neighbors send it theirs, which at a site has only the first two fields.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct CommandState {
-    /// The highest rank of a setpoint that a gateway has held while it held the command.
+    /// The highest rank of a setpoint that a node has held while it held the command.
     pub confirmed_rank: u64,
+    /// The same for the plain setpoints alone.
+    pub plain_rank: u64,
+    /// The highest `confirmed_rank` of a site that has exceeded its gateway's. No signature vouches for it.
+    pub site_rank: u64,
     pub control: ControlChange,
     /// The last era in which `confirmed_rank` was known to cover all earlier eras. It is 0 after the loss of the disk.
     pub verified_era: u64,
@@ -27,6 +31,14 @@ pub struct ControlChange {
 
 pub fn is_rank_ahead(rank: u64, time: Option<MeshTime>) -> bool {
     time.is_some_and(|time| MeshTime::from_rank(rank).0 > time.0 + MAX_CLOCK_ERROR_MS)
+}
+
+/// Returns the higher one of the `ranks` that are not ahead of `time`. A provisional time says nothing about the ranks
+/// of earlier eras, which the next one must follow.
+fn merge_ranks(ranks: [u64; 2], time: Option<MeshTime>) -> u64 {
+    let time = time.filter(|time| time.is_established());
+    let ranks = ranks.into_iter().filter(|rank| !is_rank_ahead(*rank, time));
+    ranks.max().unwrap_or(0)
 }
 
 #[derive(Default)]
@@ -44,10 +56,6 @@ pub struct Ranks {
 }
 
 impl Ranks {
-    pub fn restore_state(&mut self, state: CommandState) {
-        (self.state, self.floor) = (state, state.confirmed_rank);
-    }
-
     pub fn get_floor(&self, time: Option<MeshTime>) -> u64 {
         if is_rank_ahead(self.floor, time) {
             0
@@ -63,14 +71,20 @@ impl Ranks {
         }
     }
 
-    /// A provisional time says nothing about the ranks of earlier eras, which the next one must follow.
     pub fn confirm_rank(&mut self, rank: u64, time: Option<MeshTime>) {
-        let time = time.filter(|time| time.is_established());
-        let ranks = [self.state.confirmed_rank, rank].into_iter();
-        self.state.confirmed_rank = ranks
-            .filter(|rank| !is_rank_ahead(*rank, time))
-            .max()
-            .unwrap_or(0);
+        self.state.confirmed_rank = merge_ranks([self.state.confirmed_rank, rank], time);
+    }
+
+    pub fn confirm_plain_rank(&mut self, rank: u64, time: Option<MeshTime>) {
+        self.state.plain_rank = merge_ranks([self.state.plain_rank, rank], time);
+    }
+
+    /// A site may lie, so its ranks only keep a lapsed hold from resuming. They void no setpoint.
+    pub fn merge_site_state(&mut self, state: CommandState, time: Option<MeshTime>) {
+        self.confirm_plain_rank(state.plain_rank, time);
+        if state.confirmed_rank > self.state.confirmed_rank {
+            self.state.site_rank = merge_ranks([self.state.site_rank, state.confirmed_rank], time);
+        }
     }
 
     /// Merges the state of `gateway`, which may be this one. Any two majorities of `voters` share a gateway, so the
@@ -83,6 +97,8 @@ impl Ranks {
         time: Option<MeshTime>,
     ) {
         self.confirm_rank(state.confirmed_rank, time);
+        self.confirm_plain_rank(state.plain_rank, time);
+        self.state.site_rank = merge_ranks([self.state.site_rank, state.site_rank], time);
         self.merge_control(state.control, time);
         let Some(era) = (time.filter(|time| time.is_established())).map(MeshTime::get_era) else {
             return;
@@ -100,10 +116,16 @@ impl Ranks {
         }
     }
 
-    /// Whether `rank` is of an earlier era than `time`, in which this gateway may have missed a higher one.
+    /// Whether `rank` is of an earlier era than `time`, in which this gateway may have missed a higher one. A site with
+    /// a higher rank than the gateways' shows that one of them has an old disk.
     pub fn is_unverified(&self, rank: u64, time: MeshTime) -> bool {
         let (given_at, era) = (MeshTime::from_rank(rank), time.get_era());
-        given_at.is_established() && given_at.get_era() < era && self.state.verified_era != era
+        let state = self.state;
+        let is_outdated = state.site_rank > state.confirmed_rank
+            && MeshTime::from_rank(state.site_rank).get_era() < era;
+        given_at.is_established()
+            && given_at.get_era() < era
+            && (state.verified_era != era || is_outdated)
     }
 
     pub fn merge_control(&mut self, change: ControlChange, time: Option<MeshTime>) {

@@ -111,12 +111,19 @@ impl Script {
         self.0.steps.push((time_s, Step::StartClient(client)));
     }
 
+    fn add_offset(&mut self, time_s: f64, power_kw: i64, gateways: &[u8]) {
+        self.add_command(time_s, build_setpoint(power_kw), gateways, 0);
+        if let Some((_, Step::StartClient(client))) = self.0.steps.last_mut() {
+            client.is_offset = true;
+        }
+    }
+
     #[track_caller]
-    fn assert_rules_hold(self) {
-        assert_eq!(
-            check_history(&record_history(&self.0, SEED).unwrap()),
-            [""; 0]
-        );
+    fn assert_rules_hold(mut self) -> History {
+        (self.0.steps).sort_by(|left, right| left.0.total_cmp(&right.0));
+        let history = record_history(&self.0, SEED).unwrap();
+        assert_eq!(check_history(&history), [""; 0]);
+        history
     }
 }
 
@@ -203,4 +210,77 @@ fn waiting_line_does_not_pass_a_newer_setpoint_over_a_slow_connection() {
         client.latency = Duration::from_millis(170);
     }
     script.assert_rules_hold();
+}
+
+/// The only gateway of the hold's client is down until 18 s. The others get five offsets a second from 13 s on.
+fn build_lapsed_hold() -> Script {
+    let mut script = Script::new(3, 40.0);
+    script.add_command(1.0, build_setpoint(-400), &[2], 0);
+    script.add_fault(FaultAction::Kill, &[2], [2.0, 18.0], None);
+    for index in 0..100 {
+        script.add_offset(13.0 + 0.21 * index as f64, 500 + index, &[0, 1]);
+    }
+    script
+}
+
+fn get_command_kw(history: &History, time_s: f64) -> Option<i64> {
+    let sample = (history.samples.iter()).find(|sample| sample.time_s >= time_s);
+    Some(sample?.batteries[0].commanded_power?.0 / 1_000)
+}
+
+#[test]
+fn lapsed_hold_takes_over_from_the_offsets() {
+    let history = build_lapsed_hold().assert_rules_hold();
+    assert!(get_command_kw(&history, 17.0) >= Some(500));
+    for time_s in [26.0, 39.0] {
+        assert_eq!(get_command_kw(&history, time_s), Some(-400));
+    }
+}
+
+#[test]
+fn lapsed_hold_does_not_resume_after_a_setpoint_a_stop_or_a_hand_back_that_its_gateway_has_missed()
+{
+    let short_setpoint = Command::Setpoint {
+        power: Power(-300_000),
+        hold_s: 2.0,
+    };
+    for commands in [
+        &[short_setpoint][..],
+        &[Command::Stop, Command::Release],
+        &[Command::HandBack],
+    ] {
+        let mut script = build_lapsed_hold();
+        if commands == [Command::HandBack] {
+            for (_, step) in &mut script.0.steps {
+                if let Step::StartClient(client) = step {
+                    client.is_remote = client.is_offset;
+                }
+            }
+        }
+        for (time_s, command) in [7.0, 9.0].into_iter().zip(commands) {
+            script.add_command(time_s, *command, &[0, 1], 0);
+        }
+        let history = script.assert_rules_hold();
+        assert_eq!(get_command_kw(&history, 39.0), Some(599), "{commands:?}");
+    }
+}
+
+#[test]
+fn offset_does_not_wait_after_a_blackout_unless_the_newest_setpoint_was_plain() {
+    for is_offset in [true, false] {
+        let mut script = Script::new(3, 16.0);
+        if is_offset {
+            script.add_offset(1.0, 400, &[0, 1, 2]);
+        } else {
+            script.add_command(1.0, build_setpoint(400), &[0, 1, 2], 0);
+        }
+        let nodes = Vec::from_iter((0..6).map(NodeId).chain(list_gateway_ids(&[0, 1, 2])));
+        script.add_fault(FaultAction::Kill, &[], [3.0, 4.5], None);
+        script.0.scenario.faults[0].nodes.clone_from(&nodes);
+        script.0.steps.push((4.0, Step::Reboot(nodes)));
+        script.add_offset(6.9, 500, &[0, 1, 2]);
+        let history = script.assert_rules_hold();
+        let expected_kw = if is_offset { 500 } else { 400 };
+        assert_eq!(get_command_kw(&history, 15.0), Some(expected_kw));
+    }
 }

@@ -86,6 +86,7 @@ pub struct FleetView {
     /// The node's newest setpoint and its expiry.
     newest: Option<(SetpointStatus, Instant)>,
     setpoint_rank: u64,
+    interrupted_at: Option<Instant>,
     baseline: BaselineStatus,
     control: Control,
     stops: Arc<StopSummary>,
@@ -117,6 +118,7 @@ impl FleetView {
             sustainable_powers: Default::default(),
             newest: None,
             setpoint_rank: 0,
+            interrupted_at: None,
             baseline: BaselineStatus::default(),
             control: Control::default(),
             stops: Arc::default(),

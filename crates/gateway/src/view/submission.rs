@@ -17,6 +17,7 @@ impl FleetView {
             parameters: &self.parameters,
             newest: self.newest.as_ref().map(|(held, _)| held),
             setpoint_rank: self.setpoint_rank,
+            interrupted_at: self.interrupted_at,
             stops: &self.stops,
             fresh_report: self.get_fresh_report(now),
             round_age: self.round.as_ref().map(|round| round.get_age(now)),
@@ -36,11 +37,15 @@ impl FleetView {
         let setpoint = signed.value.clone();
         self.synchronize_node(now, node, wall_time);
         let context = self.build_submission_context(now);
-        let times = context.check_setpoint(node, &setpoint, is_override)?;
-        if context
-            .newest
-            .is_none_or(|newest| newest.setpoint != signed)
-        {
+        let is_new = (context.newest).is_none_or(|newest| newest.setpoint != signed);
+        let times =
+            (context.check_setpoint(node, &setpoint, is_override)).inspect_err(|refusal| {
+                if refusal.code == RefusalCode::Interrupted {
+                    self.interrupted_at = Some(now);
+                }
+            })?;
+        self.interrupted_at.take_if(|_| !setpoint.is_offset);
+        if is_new {
             self.rate_limit.admit_setpoint(now)?;
             node.submit_setpoint(now, signed).map_err(|error| {
                 let code = match error {

@@ -179,10 +179,14 @@ impl Node {
             Frame::SetpointCopyRequest => self.flood_timing.handle_copy_request(link_index),
             Frame::Mean(frame) => self.rounds.ratio.handle_mean_frame(link_index, frame),
             Frame::Diffusion(frame) => self.rounds.ratio.handle_diffusion_frame(link_index, frame),
-            Frame::CommandState(state) if peer.is_gateway() => {
+            Frame::CommandState(state) if self.identity.id.is_gateway() => {
                 let flood = &mut self.command.flood;
-                let voters = self.manifest.parameters.gateways;
-                (flood.ranks).merge_state(peer, state, voters, flood.get_time());
+                let (voters, time) = (self.manifest.parameters.gateways, flood.get_time());
+                if peer.is_gateway() {
+                    flood.ranks.merge_state(peer, state, voters, time);
+                } else {
+                    flood.ranks.merge_site_state(state, time);
+                }
             }
             Frame::TimeHint(_) | Frame::CommandState(_) | Frame::SilentLinks(_) => {}
             Frame::Unknown(frame) => {

@@ -28,6 +28,29 @@ impl Node {
         self.command.flood.get_highest_rank()
     }
 
+    /// Returns the highest rank of a plain setpoint that this gateway knows of.
+    pub fn get_plain_rank(&self) -> u64 {
+        self.command.flood.get_plain_rank()
+    }
+
+    /// For a gateway: returns the rank of the hand-back, unless a manual setpoint has control.
+    pub fn get_hand_back_rank(&self) -> Option<u64> {
+        let control = self.command.flood.get_control();
+        (!control.is_manual).then_some(control.rank)
+    }
+
+    /// For a gateway: whether [`Self::get_plain_rank`] covers the ranks from `rank` up to the highest. That takes an offset
+    /// with the highest rank which a gateway majority has acknowledged, because each acknowledgement comes with its sender's ranks.
+    pub fn is_plain_rank_complete(&self, now: Instant, rank: u64) -> bool {
+        let is_acknowledged = |newest: SetpointStatus| {
+            newest.setpoint.value.is_offset
+                && newest.times.rank == self.get_highest_rank()
+                && self.has_quorum(now, self.list_setpoint_holders(newest.times))
+        };
+        self.get_setpoint(now).is_some_and(is_acknowledged)
+            && !self.command.flood.is_unverified(rank)
+    }
+
     /// For a gateway: whether remote setpoints are locked out. A hand-back ends that with the next announcement.
     pub fn is_control_manual(&self) -> bool {
         let flood = &self.command.flood;
@@ -61,14 +84,28 @@ impl Node {
         !flood.get_control().is_manual
     }
 
-    /// A gateway stores it after every change.
+    /// A gateway's neighbor stores its state while a gateway is absent, because one old disk could then hide a rank from a majority.
+    pub fn must_store_command_state(&self) -> bool {
+        let lacks_gateway = (self.command.get_newest_lease()).is_some_and(|lease| {
+            lease.has_quorum && lease.gateways != self.manifest.parameters.gateways
+        });
+        self.manifest.member.id.is_gateway()
+            || (lacks_gateway
+                && (self.neighbors.iter()).any(|other| other.link.peer.id.is_gateway()))
+    }
+
     pub fn get_command_state(&self) -> CommandState {
         self.command.flood.ranks.state
     }
 
     /// Takes that of an earlier process, so that no setpoint returns which was superseded then.
     pub fn restore_command_state(&mut self, state: CommandState) {
-        self.command.flood.ranks.restore_state(state);
+        let ranks = &mut self.command.flood.ranks;
+        ranks.state = state;
+        // A site takes a floor only from a gateway's signature.
+        if self.manifest.member.id.is_gateway() {
+            ranks.raise_floor(state.confirmed_rank, None);
+        }
     }
 
     /// Returns the mesh times of `setpoint`, or `None` if it has fleet times and the node has no time. A renewal
@@ -127,8 +164,7 @@ impl Node {
             compact.add_conversion(times, index, secret);
         }
         let flood = &mut self.command.flood;
-        let is_unverified = (compact.get_id().zip(flood.get_time()))
-            .is_some_and(|(id, time)| flood.ranks.is_unverified(id.times.rank, time));
+        let is_unverified = (compact.get_id()).is_some_and(|id| flood.is_unverified(id.times.rank));
         let outcome = if is_unverified {
             Err(SetpointError::UnverifiedRank)
         } else {
@@ -162,14 +198,15 @@ impl Node {
     }
 
     pub(super) fn confirm_rank(&mut self, now: Instant) {
-        if self.manifest.member.id.is_gateway()
-            && let Some(lease) = self.command.get_newest_lease()
-            && lease.has_quorum
-            && now < lease.get_end()
-        {
-            let (id, voters) = (self.manifest.member.id, self.manifest.parameters.gateways);
-            let has_most_sites = lease.counts_most_sites(&self.manifest.parameters);
-            (self.command.flood).confirm_newest_rank(id, voters, has_most_sites);
+        let lease = self.command.get_newest_lease();
+        let Some(lease) = lease.filter(|lease| lease.has_quorum && now < lease.get_end()) else {
+            return;
+        };
+        let (id, parameters) = (self.manifest.member.id, &self.manifest.parameters);
+        let has_most_sites = id.is_gateway() && lease.counts_most_sites(parameters);
+        self.command.flood.confirm_newest_rank();
+        if id.is_gateway() {
+            (self.command.flood).confirm_own_state(id, parameters.gateways, has_most_sites);
         }
     }
 

@@ -76,9 +76,7 @@ impl Node {
         }
         if output.len() >= MAX_TIME_FRAMES_LENGTH && neighbor.link.peer.id.is_gateway() {
             Frame::TimeHint(self.rounds.clock.build_hint(now)).encode(&mut output);
-            if self.identity.id.is_gateway() {
-                Frame::CommandState(self.command.flood.ranks.state).encode(&mut output);
-            }
+            Frame::CommandState(self.command.flood.ranks.state).encode(&mut output);
         }
         if output.len() >= MAX_RECORD_OVERHEAD && self.command.flood.needs_setpoint() {
             Frame::SetpointRequest.encode(&mut output);

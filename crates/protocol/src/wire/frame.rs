@@ -36,7 +36,7 @@ const DIFFUSION_TAG: u8 = 0x21;
 /// Upper bound of the length of an epoch frame without its announcement and its lanes.
 pub const EPOCH_OVERHEAD: usize = MAX_RECORD_OVERHEAD + 42;
 /// Upper bound of the length of a time hint and a command state together.
-pub const MAX_TIME_FRAMES_LENGTH: usize = 96;
+pub const MAX_TIME_FRAMES_LENGTH: usize = 116;
 pub const MESSAGE_OVERHEAD: usize = MAX_RECORD_OVERHEAD + 1;
 
 #[derive(Clone)]

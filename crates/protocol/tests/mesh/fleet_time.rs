@@ -510,6 +510,8 @@ fn check_superseded_hold_after_a_blackout(is_disk_empty: bool) {
     network.submit_setpoint(8, network.build_setpoint(hold_rank, 600_000, 10_000));
     network.run_for(2.0);
     let old_state = network.hosts[6].node.get_command_state();
+    let mut sites = network.hosts[..6].iter();
+    assert!(sites.all(|host| !host.node.must_store_command_state()));
     network.partition(&[8]);
     network.run_for(4.0);
     let newer_rank = get_mesh_time(&network, 6).to_rank();
@@ -521,10 +523,17 @@ fn check_superseded_hold_after_a_blackout(is_disk_empty: bool) {
         [newer_rank, hold_rank]
     );
 
+    let site_states =
+        Vec::from_iter(network.hosts[..6].iter().map(|host| {
+            (host.node.must_store_command_state()).then(|| host.node.get_command_state())
+        }));
     network.machines[6].saved_clock.take_if(|_| is_disk_empty);
     reboot_hosts(&mut network, 0..9);
     if !is_disk_empty {
         network.hosts[6].node.restore_command_state(old_state);
+        for (host, state) in network.hosts.iter_mut().zip(site_states) {
+            host.node.restore_command_state(state.unwrap_or_default());
+        }
     }
     network.hosts[7].is_paused = true;
     for (index, state) in [7, 8].into_iter().zip(states) {
@@ -553,11 +562,32 @@ fn superseded_hold_does_not_return_after_a_blackout_with_an_empty_gateway_disk()
     check_superseded_hold_after_a_blackout(true);
 }
 
-/// A known issue: only gateways store the highest rank, and nothing shows that a disk is old.
 #[test]
-#[should_panic(expected = "total power is")]
 fn superseded_hold_does_not_return_after_a_blackout_with_an_old_gateway_disk() {
     check_superseded_hold_after_a_blackout(false);
+}
+
+#[test]
+fn false_rank_of_a_site_ends_no_hold_that_has_outlasted_a_blackout() {
+    let mut network = start_ring(6, 1);
+    let hold_rank = get_mesh_time(&network, 6).to_rank();
+    network.submit_setpoint(6, network.build_setpoint(hold_rank, 600_000, 10_000));
+    network.run_for(2.0);
+    let mut state = network.hosts[6].node.get_command_state();
+    reboot_hosts(&mut network, 0..7);
+    network.hosts[6].node.restore_command_state(state);
+    network.run_for(10.0);
+    (state.confirmed_rank, state.plain_rank) = (hold_rank + 1, hold_rank + 1);
+    for _ in 0..3 {
+        network.submit_setpoint(6, network.build_setpoint(hold_rank, 600_000, 10_000));
+        (network.hosts[..6].iter_mut()).for_each(|host| host.node.restore_command_state(state));
+        network.run_for(6.0);
+        network.assert_power(0..6, 600_000);
+    }
+    assert_eq!(
+        network.hosts[6].node.get_command_state().site_rank,
+        hold_rank + 1
+    );
 }
 
 #[test]

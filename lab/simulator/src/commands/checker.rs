@@ -296,7 +296,7 @@ fn check_refused_setpoints(history: &History, sample: &Sample) -> Result<(), Str
     })
 }
 
-/// A release supersedes setpoints only if it ends a stop.
+/// A release supersedes setpoints only if it ends a stop, and an offset supersedes only offsets.
 fn check_superseded_setpoints(history: &History, sample: &Sample) -> Result<(), String> {
     let ends_stop = |release: &CommandRecord| {
         history.commands.iter().any(|stop| {
@@ -307,7 +307,9 @@ fn check_superseded_setpoints(history: &History, sample: &Sample) -> Result<(), 
     };
     history.check_followed_setpoints(sample, |record, _| {
         let later = (history.iterate_effective_commands(sample.time_s)).find(|later| {
-            precedes(record, later) && (later.command != Command::Release || ends_stop(later))
+            precedes(record, later)
+                && (record.is_offset || !later.is_offset)
+                && (later.command != Command::Release || ends_stop(later))
         });
         Some(format!("which {} supersedes", describe_command(later?)))
     })
@@ -371,6 +373,8 @@ fn check_setpoint_is_followed(history: &History, sample: &Sample) -> Result<(), 
     let total_w = sample.sum_power().0;
     if (total_w - power.0).abs() as f64 > TOLERANCE * power.0.abs() as f64
         && is_newest
+        && !(record.is_offset
+            && baseline::has_followed_plain_setpoint(history, record.given_s, time_s))
         && !(record.is_offset && baseline::has_recent_change(history, sample))
         && (!record.is_remote || history.is_handed_back(record))
         && time_s < record.given_s + hold_s - MAX_EXPIRY_ERROR_S

@@ -74,18 +74,47 @@ pub(super) fn check_ended_schedules(history: &History, sample: &Sample) -> Resul
     })
 }
 
-/// No offset replaces a plain setpoint while that holds.
+/// Whether a site has had a plain setpoint as its command after `start_s` and until `end_s`, and an offset before that.
+pub(super) fn has_followed_plain_setpoint(history: &History, start_s: f64, end_s: f64) -> bool {
+    let samples =
+        (history.samples.iter()).filter(|sample| (start_s..=end_s).contains(&sample.time_s));
+    let totals = samples.flat_map(|sample| sample.batteries.first()?.commanded_power);
+    let has_layer = |total, is_offset| {
+        (history.commands.iter()).any(|record| {
+            record.is_offset == is_offset
+                && !record.is_schedule()
+                && history.is_layer_of(record, total)
+        })
+    };
+    (totals.skip_while(|total| !has_layer(*total, true))).any(|total| has_layer(total, false))
+}
+
+/// No offset replaces a plain setpoint while that holds. Faults may let it lapse, but a calm fleet has resumed it, unless
+/// control was handed back.
 pub(super) fn check_overridden_offsets(history: &History, sample: &Sample) -> Result<(), String> {
     let time_s = sample.time_s;
+    let is_in_force = |plain: &CommandRecord| {
+        time_s < plain.given_s + FIRST_LIFETIME_S - MAX_EXPIRY_ERROR_S
+            || history.is_calm(plain.given_s, time_s)
+            || (history.is_calm(time_s, time_s)
+                && (history.iterate_hand_backs())
+                    .all(|other| precedes(other, plain) || other.given_s > time_s))
+    };
     let is_holding = |plain: &CommandRecord| {
         matches!(plain.command, Command::Setpoint { hold_s, .. }
-            if time_s < plain.given_s + hold_s.min(FIRST_LIFETIME_S) - MAX_EXPIRY_ERROR_S)
+            if time_s < plain.given_s + hold_s - MAX_EXPIRY_ERROR_S)
             && !plain.is_offset
             && history.has_valid_key(plain, time_s)
-            // No node stores a setpoint.
-            && !(history.faults.iter()).any(|fault| fault.action.is_kill() && (plain.given_s..time_s).contains(&fault.time_s))
-            && (history.iterate_possible_commands(time_s))
-                .all(|other| std::ptr::eq(other, plain) || other.is_offset || precedes(other, plain))
+            && is_in_force(plain)
+            && (history.iterate_possible_commands(time_s)).all(|other| {
+                // After a lapse, a manual offset locks the station out.
+                let is_harmless = other.is_offset
+                    && (other.is_remote
+                        || !plain.is_remote
+                        || history.is_calm(plain.given_s, time_s)
+                        || time_s < plain.given_s + FIRST_LIFETIME_S - MAX_EXPIRY_ERROR_S);
+                std::ptr::eq(other, plain) || is_harmless || precedes(other, plain)
+            })
     };
     history.check_followed_commands(sample, |record| {
         let plain = (history.commands.iter()).find(|plain| {

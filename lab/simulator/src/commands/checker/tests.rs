@@ -314,3 +314,34 @@ fn offset_adds_to_the_schedule_but_not_while_a_plain_setpoint_holds() {
         assert_eq!(list_broken_rules(&commands, 30.0, Delivering), expected);
     }
 }
+
+#[test]
+fn plain_setpoint_overrides_offsets_throughout_its_hold_unless_a_fault_is_recent() {
+    let plain = Command::Setpoint {
+        power: Power(-500_000),
+        hold_s: 60.0,
+    };
+    let offset = CommandRecord {
+        is_offset: true,
+        ..build_record(SETPOINT, 14.0)
+    };
+    for (time_s, kill_s, is_broken) in [
+        (50.0, None, true),
+        (16.0, Some(12.0), true),
+        (50.0, Some(12.0), true),
+        (50.0, Some(40.0), false),
+        (71.0, None, false),
+    ] {
+        let commands = [build_record(plain, 10.0), offset.clone()];
+        let mut history = build_history(&commands, time_s, Delivering);
+        history.faults.extend(kill_s.map(|time_s| Fault {
+            time_s,
+            action: FaultAction::Kill,
+            nodes: vec![NodeId::from_gateway_index(0)],
+            duration_s: Some(1.0),
+            value: None,
+        }));
+        let expected = Vec::from_iter(is_broken.then_some("overridden_offset"));
+        assert_eq!(list_rule_names(&history), expected, "at {time_s} s");
+    }
+}
