@@ -1,7 +1,7 @@
 //! The CSV file of `schedule import`.
 
 use crate::time_column::{
-    ENTSO_E_ZONES, Layout, TimeError, TimeOptions, TimedRow, read_timed_rows,
+    ENTSO_E_ZONES, Layout, PeriodEnd, TimeError, TimeOptions, TimedRow, read_timed_rows,
 };
 use nexbridge_tables::FileError;
 use nexbridge_tables::table::Row;
@@ -38,7 +38,13 @@ const NUMBER_COLUMNS: &[&str] = &[
 #[derive(Clone, Copy, PartialEq)]
 struct Period {
     step: ScheduleStep,
-    end: Option<FleetTime>,
+    end: Option<PeriodEnd>,
+}
+
+impl Period {
+    fn get_end(&self) -> Option<FleetTime> {
+        self.end.map(|end| end.time)
+    }
 }
 
 fn parse_power_cell(row: &Row, column: &str, is_signed: bool) -> Result<Option<Power>, FileError> {
@@ -116,20 +122,25 @@ pub fn read_schedule_file(
     let last_line = *lines
         .last()
         .ok_or_else(|| FileError::new(path, "the file has no rows"))?;
+    if let Some(index) = find_swapped_period(&periods) {
+        let message = "the end's time of day is not after the start's; swap them, or give the end's date if it is on the next day";
+        return Err(FileError::new(path, message).at_line(lines[index]));
+    }
     let file_end = find_file_end(&periods)
         .map_err(|reason| FileError::new(path, reason).at_line(last_line))?;
     let (mut spans, mut steps, mut step_lines) = (Vec::new(), Vec::new(), Vec::new());
     let mut span_start = 0;
-    for (index, Period { step, end }) in periods.iter().enumerate() {
+    for (index, period) in periods.iter().enumerate() {
+        let (step, end) = (&period.step, period.get_end());
         let gap_start = match periods.get(index + 1) {
             // Before the repeated hour, `02:45 - 03:00` is read as ending where its repetition does.
             Some(next)
-                if *end == Some(FleetTime(next.step.starts_at.0 + HOUR_MS))
-                    && periods[index + 1..].iter().any(|later| later.end == *end) =>
+                if end == Some(FleetTime(next.step.starts_at.0 + HOUR_MS))
+                    && periods[index + 1..].iter().any(|later| later.get_end() == end) =>
             {
                 None
             }
-            Some(next) => find_gap_start(*end, next.step.starts_at).map_err(|reason| {
+            Some(next) => find_gap_start(end, next.step.starts_at).map_err(|reason| {
                 let message = format!("the period {reason} line {}", lines[index + 1]);
                 FileError::new(path, message).at_line(lines[index])
             })?,
@@ -150,6 +161,18 @@ pub fn read_schedule_file(
     (Schedule(steps).check_steps())
         .map_err(|(index, error)| FileError::new(path, error).at_line(step_lines[index]))?;
     Ok(spans)
+}
+
+/// Returns the index of a period that lasts into the next day by its times of day alone, and adjoins no other period.
+fn find_swapped_period(periods: &[Period]) -> Option<usize> {
+    let adjoins_next = |index: usize| {
+        (periods.get(index + 1)).is_some_and(|next| periods[index].get_end() == Some(next.step.starts_at))
+    };
+    (0..periods.len()).find(|&index| {
+        periods[index].end.is_some_and(|end| end.may_be_swapped)
+            && !adjoins_next(index)
+            && !index.checked_sub(1).is_some_and(adjoins_next)
+    })
 }
 
 /// Returns a period's `end` if a gap separates it from `next_start`.
@@ -175,12 +198,10 @@ fn find_file_end(periods: &[Period]) -> Result<Option<FleetTime>, &'static str> 
     let common_ms = (lengths_ms.next()).filter(|first_ms| {
         *first_ms <= HOUR_MS && lengths_ms.all(|length_ms| length_ms == *first_ms)
     });
-    // Two rows show no period of a list.
-    let is_marker = last.step.power == Power::ZERO && (periods.len() <= 2 || common_ms.is_none());
-    match (last.end, common_ms) {
+    match (last.get_end(), common_ms) {
         (Some(end), _) => Ok(Some(end)),
-        _ if is_marker && periods.len() > 1 => Ok(None),
         (None, Some(length_ms)) => Ok(Some(FleetTime(last.step.starts_at.0 + length_ms))),
+        (None, None) if last.step.power == Power::ZERO && periods.len() > 1 => Ok(None),
         (None, None) => Err(
             "the rows are not evenly spaced by at most 1 h, so the last one has no end; check for a missing row, or add a column end_time or a last row with 0",
         ),
@@ -225,6 +246,10 @@ mod tests {
             "From,To,MW\n31/01/2027 08:00,31/01/2027 08:15,1.5\n31/01/2027 08:15,08:30,(2)\n",
             "MTU (UTC),Schedule (MW)\n31/01/2027 07:00 - 31/01/2027 07:15,1.5\n31/01/2027 07:15 - 31/01/2027 07:30,-2\n",
             "time,power_mw\n2027-01-31T08:00+01:00 - 08:15,1.5\n2027-01-31 07:15 - 07:30 UTC,-2\n",
+            "Date;From;To;MW\n31.01.2027;08:00;08:15;1,5\n31.01.2027;08:15;08:30;-2\n",
+            "Delivery day,Time,MW\n2027-01-31 00:00:00,8:00 AM,1.5\n2027-01-31 00:00:00,8:15 AM,-2\n",
+            "date,time,mw\n31/01/2027,08:00 - 08:15,1.5\n31/01/2027,08:15 - 08:30,-2\n",
+            "day,start,mw\nSunday,2027-01-31 08:00,1.5\nSunday,2027-01-31 08:15,-2\n",
         ] {
             let expected = vec![(0, 1_500), (15, -2_000), (30, 0)];
             assert_eq!(
@@ -280,7 +305,16 @@ mod tests {
                 "08:00,1\n2027-01-31 09:00,2\n2027-01-31 12:00,0",
                 vec![(0, 1_000), (60, 2_000), (240, 0)],
             ),
-            ("08:00,1\n2027-01-31 09:00,0", vec![(0, 1_000), (60, 0)]),
+            ("08:00,1\n2027-01-31 08:15,0", vec![(0, 1_000), (15, 0), (30, 0)]),
+            ("08:00,1\n2027-01-31 10:00,0", vec![(0, 1_000), (120, 0)]),
+            ("20:00 - 00:00,1", vec![(720, 1_000), (960, 0)]),
+            ("08:00 - 24:00,1", vec![(0, 1_000), (960, 0)]),
+            ("08:00 - 2027-01-31 24:00,1", vec![(0, 1_000), (960, 0)]),
+            ("08:00 - 2027-01-31T24:00:00Z,1", vec![(0, 1_000), (1_020, 0)]),
+            (
+                "08:00 - 22:00,1\n2027-01-31 22:00 - 06:00,2",
+                vec![(0, 1_000), (840, 2_000), (1_320, 0)],
+            ),
         ] {
             let text = format!("start_time,power_mw\n2027-01-31 {rows}\n");
             assert_eq!(
@@ -321,6 +355,18 @@ mod tests {
             ("power_mw,power_kw", "08:00,1,1000", "could be the power"),
             ("power_mw", "08:00,1", "has no end"),
             ("power_mw", "08:00,5\n2027-01-31 14:00,3", "has no end"),
+            ("mw", "08:15 - 08:00,5", "line 2: the end's time of day"),
+            ("mw", "00:15 - 00:00,5", "line 2: the end's time of day"),
+            (
+                "mw",
+                "08:00 - 08:15,5\n2027-01-31 08:30 - 08:15,3",
+                "line 3: the end's time of day",
+            ),
+            (
+                "mw,end_date,end_time",
+                "08:00,1,2027-01-30,09:00",
+                "is not after its start",
+            ),
             ("mw,side", "08:00 - 09:00,1,Buy", "make the power negative"),
             (
                 "mw",

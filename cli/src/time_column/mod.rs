@@ -7,6 +7,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+pub use spelling::PeriodEnd;
 pub use table::{ENTSO_E_ZONES, Layout, TimedRow, read_timed_rows};
 
 use jiff::tz::TimeZone;

@@ -208,13 +208,35 @@ pub(super) fn parse_start_time(
     )
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub struct PeriodEnd {
+    pub time: FleetTime,
+    /// Whether it is on the next day only because its time of day precedes the start's, as that of a swapped pair would.
+    pub may_be_swapped: bool,
+}
+
+/// Like `convert_to_iso`, but `24:00` is the end of the date.
+fn convert_end_to_iso(text: &str, order: Option<DateOrder>) -> Result<String, TimeError> {
+    let parts = text.split_once("24:00");
+    let Some((date_text, rest)) = parts.filter(|(date, _)| date.ends_with([' ', 'T'])) else {
+        return convert_to_iso(text, order);
+    };
+    let iso = convert_to_iso(&format!("{date_text}00:00{rest}"), order)?;
+    move_to_next_day(Pieces::parse(&iso).map_err(|_| TimeError::Malformed)?)
+}
+
+fn move_to_next_day(pieces: Pieces) -> Result<String, TimeError> {
+    let next_date = pieces.date().tomorrow().map_err(|_| TimeError::Malformed)?;
+    Ok(pieces.with_date(next_date).to_string())
+}
+
 /// Returns the end of the period `text`, or else `end_text`. An end without a date is the next such time after `start`.
 pub(super) fn parse_end_time(
     text: &str,
     end_text: Option<&str>,
     start: FleetTime,
     conventions: Conventions,
-) -> Result<Option<FleetTime>, TimeError> {
+) -> Result<Option<PeriodEnd>, TimeError> {
     let (start_text, start_abbreviation) = split_start(text);
     let (start_iso, suffix) = split_iso_period(start_text, conventions)?;
     let period_end = split_period(text).map(|(_, end)| end);
@@ -225,11 +247,11 @@ pub(super) fn parse_end_time(
     };
     let abbreviation =
         abbreviation.or(start_abbreviation.filter(|word| UTC_ABBREVIATIONS.contains(word)));
-    let resolve_end = |iso: &str| match resolve_iso_time(iso, abbreviation, conventions) {
+    let resolve_end = |iso: &str, may_be_swapped| match resolve_iso_time(iso, abbreviation, conventions) {
         Ok(end) => Ok([end.earlier, end.later]
             .into_iter()
             .find(|end| *end > start)
-            .map(Some)),
+            .map(|time| Some(PeriodEnd { time, may_be_swapped }))),
         // The period ends where daylight saving time starts, and so where the next row does.
         Err(TimeError::Skipped) => Ok(Some(None)),
         Err(error) => Err(error),
@@ -240,17 +262,19 @@ pub(super) fn parse_end_time(
     let Some(time) =
         (TIME_FORMATS.iter()).find_map(|format| Time::strptime(format, &clock_text).ok())
     else {
-        return resolve_end(&convert_to_iso(end_text, conventions.date_order)?)?
+        return resolve_end(&convert_end_to_iso(end_text, conventions.date_order)?, false)?
             .ok_or(TimeError::EarlyEnd);
     };
-    let pieces = Pieces::parse(&start_iso)
-        .map_err(|_| TimeError::Malformed)?
-        .with_time(time);
-    if let Some(end) = resolve_end(&pieces.to_string())? {
+    let pieces = Pieces::parse(&start_iso).map_err(|_| TimeError::Malformed)?;
+    let start_time = pieces.time().unwrap_or(Time::MIN);
+    let pieces = pieces.with_time(time);
+    if let Some(end) = resolve_end(&pieces.to_string(), false)? {
         return Ok(end);
     }
-    let next_date = pieces.date().tomorrow().map_err(|_| TimeError::Malformed)?;
-    resolve_end(&pieces.with_date(next_date).to_string())?.ok_or(TimeError::EarlyEnd)
+    // An evening or a whole day may end at `00:00`.
+    let ends_day = end_text.starts_with("24:")
+        || (time == Time::MIN && (start_time == Time::MIN || start_time.hour() >= 12));
+    resolve_end(&move_to_next_day(pieces)?, !ends_day)?.ok_or(TimeError::EarlyEnd)
 }
 
 fn resolve_iso_time(

@@ -1,6 +1,6 @@
 //! A CSV file whose rows start at times: this product's own layouts, and those of markets' unchanged exports.
 
-use super::spelling::{Conventions, parse_end_time};
+use super::spelling::{Conventions, PeriodEnd, parse_end_time};
 use super::{DateOrder, TimeError, TimeOptions, is_time, parse_time_column};
 use jiff::tz::TimeZone;
 use nexbridge_tables::FileError;
@@ -15,6 +15,10 @@ pub const ENTSO_E_ZONES: [(&[&str], &str); 4] = [
     (&["mtu_cet_cest"], "CET-1CEST,M3.5.0,M10.5.0/3"),
     (&["mtu_eet_eest"], "EET-2EEST,M3.5.0/3,M10.5.0/4"),
 ];
+
+/// The columns that give the date of a start or an end that is only a time of day.
+const START_DATE_COLUMNS: [&str; 5] = ["start_date", "date", "day", "delivery_date", "delivery_day"];
+const END_DATE_COLUMNS: [&str; 1] = ["end_date"];
 
 #[derive(Clone, Copy)]
 pub struct Layout {
@@ -72,7 +76,22 @@ pub struct TimedRow<'a> {
     pub row: &'a Row<'a>,
     pub start: Result<FleetTime, TimeError>,
     /// That of the time column's period, or of an end column. It is after `start`.
-    pub end: Result<Option<FleetTime>, TimeError>,
+    pub end: Result<Option<PeriodEnd>, TimeError>,
+}
+
+fn find_text<'a>(row: &'a Row, columns: &[&str]) -> Option<&'a str> {
+    (columns.iter().map(|column| row.get_text(column))).find(|text| !text.is_empty())
+}
+
+/// Returns the first of `time_columns` that has a value. Unless that has a date, the one of `date_columns` precedes it.
+fn join_date_and_time(row: &Row, date_columns: &[&str], time_columns: &[&str]) -> Option<String> {
+    let time = find_text(row, time_columns)?;
+    let Some(date) = find_text(row, date_columns).filter(|_| !is_time(time)) else {
+        return Some(time.into());
+    };
+    // A spreadsheet may save a date with the time of its start.
+    let date = (date.trim_end_matches(" 00:00:00")).trim_end_matches(" 00:00");
+    Some(format!("{date} {time}"))
 }
 
 /// Passes each row to `read_row`. A time's meaning can depend on the other rows, so the file is read twice.
@@ -86,7 +105,7 @@ pub fn read_timed_rows(
 ) -> Result<(), FileError> {
     let (columns, time_column) = (layout.columns, layout.get_time_column());
     let texts = read_columns(path, columns, max_row_count, |row| {
-        Ok(row.get_text(time_column).to_owned())
+        Ok(join_date_and_time(row, &START_DATE_COLUMNS, &[time_column]).unwrap_or_default())
     })?;
     let options = layout.complete_options(options);
     let conventions = Conventions::from_column(&texts, &options);
@@ -97,10 +116,9 @@ pub fn read_timed_rows(
         if index == 0 {
             row.check_title(is_time)?;
         }
-        let end_text =
-            (end_columns.iter().map(|column| row.get_text(column))).find(|text| !text.is_empty());
+        let end_text = join_date_and_time(row, &END_DATE_COLUMNS, end_columns);
         let end =
-            start.and_then(|start| parse_end_time(&texts[index], end_text, start, conventions));
+            start.and_then(|start| parse_end_time(&texts[index], end_text.as_deref(), start, conventions));
         read_row(TimedRow { row, start, end })
     })?;
     Ok(())
