@@ -3,6 +3,7 @@
 
 mod database;
 mod digests;
+mod events;
 mod exchange;
 #[cfg(test)]
 mod golden_bytes;
@@ -27,6 +28,7 @@ use nexbridge_api::{
 use repair::{RepairState, is_caused_by_corruption, repair_history};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, params};
+use events::{insert_event, read_newest_events};
 use schema::{COMMANDS, EVENTS, HOUR_MS, POWER, SCORES, TABLES, Table, ZONES};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -284,19 +286,6 @@ fn insert_command(connection: &Connection, command: &CommandRecord) -> Result<()
     Ok(())
 }
 
-fn insert_event(connection: &Connection, event: &Event) -> Result<()> {
-    let site_ids: Vec<_> = event.site_ids.iter().map(u32::to_string).collect();
-    let mut insert = connection.prepare_cached("INSERT INTO events VALUES (?, ?, ?, ?)")?;
-    let kind = get_variant_name(event.kind);
-    insert.execute(params![
-        event.time_ms as i64,
-        kind,
-        event.message,
-        site_ids.join(" ")
-    ])?;
-    Ok(())
-}
-
 /// The position of an export: the `time_ms` and rowid after which the next page starts.
 #[derive(Clone, Copy)]
 pub(super) struct ExportCursor(i64, i64);
@@ -329,39 +318,20 @@ impl HistoryReader {
 
     /// Returns the newest `limit` events, oldest first.
     pub fn read_events(&self, limit: u32, includes_setpoints: bool) -> Result<Vec<Event>> {
-        let filter = if includes_setpoints {
-            ""
+        let condition = if includes_setpoints {
+            "TRUE"
         } else {
-            "WHERE kind != 'setpoint_changed'"
+            "kind != 'setpoint_changed'"
         };
-        self.run_query(|connection| {
-            let mut query = connection.prepare(&format!(
-                "SELECT * FROM events {filter} ORDER BY time_ms DESC, rowid DESC LIMIT ?"
-            ))?;
-            let rows = query.query_and_then([limit], |row| -> Result<Event> {
-                let site_ids: String = row.get(3)?;
-                Ok(Event {
-                    time_ms: row.get::<_, i64>(0)? as u64,
-                    kind: serde_json::from_value::<EventKind>(row.get::<_, String>(1)?.into())?,
-                    message: row.get(2)?,
-                    site_ids: site_ids
-                        .split_whitespace()
-                        .map(str::parse)
-                        .collect::<Result<_, _>>()?,
-                })
-            })?;
-            let mut events = rows.collect::<Result<Vec<_>>>()?;
-            events.reverse();
-            Ok(events)
-        })
+        self.run_query(|connection| read_newest_events(connection, condition, limit))
     }
 
     /// Whether the newest event of a stop or a release is a stop.
     pub fn has_unreleased_stop(&self) -> Result<bool> {
-        let query = "SELECT 1 WHERE 'stopped' = (SELECT kind FROM events INDEXED BY events_without_setpoints
-            WHERE kind != 'setpoint_changed' AND kind IN ('stopped', 'released')
-            ORDER BY time_ms DESC, rowid DESC LIMIT 1)";
-        self.run_query(|connection| Ok(connection.prepare(query)?.exists([])?))
+        // The first term selects the partial index.
+        let condition = "kind != 'setpoint_changed' AND kind IN ('stopped', 'released')";
+        let events = self.run_query(|connection| read_newest_events(connection, condition, 1))?;
+        Ok(events.iter().any(|event| event.kind == EventKind::Stopped))
     }
 
     /// Returns one sample for each multiple of `step_ms` that has rows. A second between the first and the last

@@ -48,6 +48,7 @@ pub(super) const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS events_by_time ON events (time_ms);
     CREATE INDEX IF NOT EXISTS events_without_setpoints ON events (time_ms)
         WHERE kind != 'setpoint_changed';
+    CREATE TABLE IF NOT EXISTS event_time_steps (event_rowid INTEGER PRIMARY KEY, time_ms INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS commands (
         time_ms INTEGER NOT NULL, sequence INTEGER NOT NULL, kind TEXT NOT NULL, power_w INTEGER,
         operator_key BLOB NOT NULL, source TEXT NOT NULL, outcome TEXT NOT NULL);

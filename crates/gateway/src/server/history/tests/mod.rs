@@ -388,6 +388,28 @@ fn rows_that_a_fast_clock_has_dated_block_and_delete_no_measurement() {
 }
 
 #[test]
+fn events_keep_their_order_when_the_time_steps_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let times_ms = [10, 20, 900, 910, 30, 40, 35, 905, 920];
+    let mut events = times_ms.map(|time_ms| build_event(START_MS + time_ms));
+    (events[3].kind, events[5].kind) = (EventKind::Stopped, EventKind::Released);
+    let mut writer = HistoryWriter::open(directory.path(), Arc::default()).unwrap();
+    writer.append_records(&events.map(Record::Event)).unwrap();
+    let connection = Connection::open(directory.path().join(FILE_NAME)).unwrap();
+    digests::register_hash_function(&connection).unwrap();
+    let refill = "INSERT INTO events VALUES (?, 'released', '', '')";
+    connection.execute(refill, [START_MS as i64 + 15]).unwrap();
+    let expected_ms = [10, 15, 20, 900, 910, 30, 40, 35, 905, 920];
+    let reader = HistoryReader::new(directory.path());
+    for limit in 1..=expected_ms.len() {
+        let events = reader.read_events(limit as u32, false).unwrap();
+        let times_ms = Vec::from_iter(events.iter().map(|event| event.time_ms - START_MS));
+        assert_eq!(times_ms, expected_ms[expected_ms.len() - limit..]);
+    }
+    assert!(!reader.has_unreleased_stop().unwrap());
+}
+
+#[test]
 fn export_of_a_part_of_an_hour_has_the_score_of_that_hour() {
     let directory = tempfile::tempdir().unwrap();
     let records = [0, 1, 2].map(|hour| build_status(START_MS + hour * HOUR_MS, 0, Some(0)));
