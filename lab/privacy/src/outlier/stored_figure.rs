@@ -9,11 +9,11 @@ pub const ESTIMATOR: Estimator = Estimator {
     list_features: |visit| list_features(visit, visit.figure_steps),
 };
 
-/// It gets a figure that is not rounded and has the distance which the site hides, and must then miss the goal.
+/// It reads a figure that is the batteries' true stored energy, without rounding or hiding, and must then miss the goal.
 pub const CONTROL: Estimator = Estimator {
     name: "control: a figure that leaks",
     time_index: 1,
-    list_features: |visit| list_features(visit, [0, 1].map(|index| visit.distances[index])),
+    list_features: |visit| list_features(visit, visit.leaked_figure_steps),
 };
 
 /// The figure's steps as the site joins and as it leaves, and their differences from those of the exact lane.

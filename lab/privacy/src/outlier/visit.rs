@@ -25,6 +25,8 @@ const LEAVE_TIME_S: f64 = 24.0;
 const SHARE_TIME_S: f64 = 12.0;
 /// One is below most sites' ratings, and the other above all.
 const CAPS: [Power; 2] = [Power(400_000), Power(20_000_000)];
+/// How often the true charge of the batteries is read.
+const TRUTH_PERIOD_S: f64 = 0.25;
 const MAX_DISTANCE_PERCENT: f64 = 30.0;
 const CENTER_KNOT_LANE: usize = 3;
 const TIME_TO_BAND_LANE: usize = 13;
@@ -41,6 +43,8 @@ pub struct Visit {
     pub stored_steps: [f64; 2],
     /// The same from the stored energy that the status shows.
     pub figure_steps: [f64; 2],
+    /// The same from a status that shows the true stored energy of the sites in service.
+    pub leaked_figure_steps: [f64; 2],
     /// 1 for a site above the mean, and -1 for one below.
     pub direction: f64,
     /// The balancing power, and the gross power's step, as shares of the site's rating.
@@ -76,6 +80,13 @@ struct Sample {
     held_w: f64,
 }
 
+/// The true stored energy at one fleet time.
+struct TrueEnergy {
+    time_s: f64,
+    residents_wh: f64,
+    visitor_wh: f64,
+}
+
 impl Sample {
     fn decode_lane(&self, lane: usize) -> f64 {
         f64::from(self.totals.lanes[lane]) * f64::from(1 << self.totals.unit.exponent)
@@ -100,7 +111,12 @@ fn measure_step(
 }
 
 /// `None` if the results of one period do not show the site joining and leaving.
-fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) -> Option<Visit> {
+fn analyze_visit(
+    samples: &[Sample],
+    energies: &[TrueEnergy],
+    nameplate: Nameplate,
+    distances: [f64; 2],
+) -> Option<Visit> {
     let get_capacity = |sample: &Sample| sample.report.in_service_capacity;
     let full_capacity = samples.iter().map(get_capacity).max()?;
     let present = Vec::from_iter(
@@ -117,13 +133,20 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
         nameplate.max_discharge.0 as f64,
     );
     let mean_percent = before.last()?.get_mean_percent();
-    let get_stored_wh = |sample: &Sample| sample.decode_lane(STORED_ENERGY_LANE);
-    let join_step_wh = measure_step(joined, &before, get_stored_wh)?;
-    let leave_step_wh = -measure_step(
-        after.first()?,
-        &present[present.len().checked_sub(STATUS_CYCLE_LENGTH)?..],
-        get_stored_wh,
-    )?;
+    let last_present = &present[present.len().checked_sub(STATUS_CYCLE_LENGTH)?..];
+    let measure_stored_steps = |get_stored_wh: &dyn Fn(&Sample) -> f64| {
+        let steps_wh = [
+            measure_step(joined, &before, get_stored_wh)?,
+            -measure_step(after.first()?, last_present, get_stored_wh)?,
+        ];
+        Some(steps_wh.map(|step_wh| 100.0 * step_wh / capacity_wh - mean_percent))
+    };
+    let stored_steps = measure_stored_steps(&|sample| sample.decode_lane(STORED_ENERGY_LANE))?;
+    let get_true_wh = |sample: &Sample| {
+        let index = energies.partition_point(|energy| energy.time_s < sample.time_s);
+        let energy = &energies[index.min(energies.len() - 1)];
+        energy.residents_wh + energy.visitor_wh * f64::from(get_capacity(sample) == full_capacity)
+    };
     let measure_change = |get_value: &dyn Fn(&Sample) -> f64| {
         get_value(leaving) - get_value(before[before.len() - 1])
     };
@@ -135,7 +158,7 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
             .unwrap_or(0.0)
             / rating_w
     };
-    let direction = (100.0 * join_step_wh / capacity_wh - mean_percent).signum();
+    let direction = stored_steps[0].signum();
 
     let period = if direction > 0.0 {
         SustainedPeriod::Charge60Minutes
@@ -168,19 +191,14 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
         (last - first) / capacity_wh
     });
     let cap_steps = std::array::from_fn(|index| lane_steps.iter().skip(2 * index).take(2).sum());
-    let hidden_distance = distances[1] - (100.0 * leave_step_wh / capacity_wh - mean_percent);
+    let hidden_distance = distances[1] - stored_steps[1];
     let headroom_percent = 50.0 - direction * (mean_percent - 50.0);
     Some(Visit {
         capacity_wh: nameplate.capacity.0,
         distances,
-        stored_steps: [join_step_wh, leave_step_wh]
-            .map(|step_wh| 100.0 * step_wh / capacity_wh - mean_percent),
-        figure_steps: [(joined, before[before.len() - 1]), (leaving, after[0])].map(
-            |(with, without)| {
-                100.0 * (with.stored_figure_wh - without.stored_figure_wh) / capacity_wh
-                    - mean_percent
-            },
-        ),
+        stored_steps,
+        figure_steps: measure_stored_steps(&|sample| sample.stored_figure_wh)?,
+        leaked_figure_steps: measure_stored_steps(&get_true_wh)?,
         direction,
         power_shares: [
             balancing_w,
@@ -332,15 +350,38 @@ pub fn observe_visits(
     let mut visits = Vec::new();
     for (index, visitor) in visitors.iter().enumerate() {
         let start_s = period_s * (index + 1) as f64;
-        let distances = times_s.map(|time_s| {
+        let mut energies = Vec::new();
+        let origin_s = simulation.fetch_statuses()[0].fleet_time_ms as f64 / 1e3 - start_s;
+        let mut distances = [0.0; 2];
+        for step in 0..=(period_s / TRUTH_PERIOD_S) as u32 {
+            let time_s = f64::from(step) * TRUTH_PERIOD_S;
             simulation.advance_to(start_s + time_s);
-            let mut get_level = |id| simulation.inspect_battery(id).get_charge().expose_percent();
-            let level_sum: f64 = residents.iter().map(|site| get_level(site.id)).sum();
-            get_level(visitor.id) - level_sum / resident_count as f64
-        });
-        simulation.advance_to(start_s + period_s);
+            let levels = Vec::from_iter(residents.iter().chain([visitor]).map(|site| {
+                let percent = simulation
+                    .inspect_battery(site.id)
+                    .get_charge()
+                    .expose_percent();
+                (percent, percent / 100.0 * site.nameplate.capacity.0 as f64)
+            }));
+            let (resident_levels, (visitor_percent, visitor_wh)) =
+                (&levels[..resident_count], levels[resident_count]);
+            if let Some(index) = times_s.iter().position(|other_s| *other_s == time_s) {
+                let level_sum: f64 = resident_levels.iter().map(|level| level.0).sum();
+                distances[index] = visitor_percent - level_sum / resident_count as f64;
+            }
+            energies.push(TrueEnergy {
+                time_s: origin_s + start_s + time_s,
+                residents_wh: resident_levels.iter().map(|level| level.1).sum(),
+                visitor_wh,
+            });
+        }
         let samples = drain_samples(&mut simulation, residents[0].id);
-        visits.extend(analyze_visit(&samples, visitor.nameplate, distances));
+        visits.extend(analyze_visit(
+            &samples,
+            &energies,
+            visitor.nameplate,
+            distances,
+        ));
     }
     Ok(visits)
 }
@@ -367,6 +408,12 @@ mod tests {
                 assert!(
                     (estimate - distance).abs() < 2.5,
                     "{estimate} points, expected {distance}"
+                );
+            }
+            for (estimate, true_distance) in visit.leaked_figure_steps.iter().zip(visit.distances) {
+                assert!(
+                    (estimate - true_distance).abs() < 2.5,
+                    "the control gives {estimate} points, expected {true_distance}"
                 );
             }
             assert_eq!(visit.direction, distance.signum());
