@@ -136,7 +136,9 @@ pub fn read_schedule_file(
             // Before the repeated hour, `02:45 - 03:00` is read as ending where its repetition does.
             Some(next)
                 if end == Some(FleetTime(next.step.starts_at.0 + HOUR_MS))
-                    && periods[index + 1..].iter().any(|later| later.get_end() == end) =>
+                    && periods[index + 1..]
+                        .iter()
+                        .any(|later| later.get_end() == end) =>
             {
                 None
             }
@@ -166,7 +168,8 @@ pub fn read_schedule_file(
 /// Returns the index of a period that lasts into the next day by its times of day alone, and adjoins no other period.
 fn find_swapped_period(periods: &[Period]) -> Option<usize> {
     let adjoins_next = |index: usize| {
-        (periods.get(index + 1)).is_some_and(|next| periods[index].get_end() == Some(next.step.starts_at))
+        (periods.get(index + 1))
+            .is_some_and(|next| periods[index].get_end() == Some(next.step.starts_at))
     };
     (0..periods.len()).find(|&index| {
         periods[index].end.is_some_and(|end| end.may_be_swapped)
@@ -305,12 +308,18 @@ mod tests {
                 "08:00,1\n2027-01-31 09:00,2\n2027-01-31 12:00,0",
                 vec![(0, 1_000), (60, 2_000), (240, 0)],
             ),
-            ("08:00,1\n2027-01-31 08:15,0", vec![(0, 1_000), (15, 0), (30, 0)]),
+            (
+                "08:00,1\n2027-01-31 08:15,0",
+                vec![(0, 1_000), (15, 0), (30, 0)],
+            ),
             ("08:00,1\n2027-01-31 10:00,0", vec![(0, 1_000), (120, 0)]),
             ("20:00 - 00:00,1", vec![(720, 1_000), (960, 0)]),
             ("08:00 - 24:00,1", vec![(0, 1_000), (960, 0)]),
             ("08:00 - 2027-01-31 24:00,1", vec![(0, 1_000), (960, 0)]),
-            ("08:00 - 2027-01-31T24:00:00Z,1", vec![(0, 1_000), (1_020, 0)]),
+            (
+                "08:00 - 2027-01-31T24:00:00Z,1",
+                vec![(0, 1_000), (1_020, 0)],
+            ),
             (
                 "08:00 - 22:00,1\n2027-01-31 22:00 - 06:00,2",
                 vec![(0, 1_000), (840, 2_000), (1_320, 0)],

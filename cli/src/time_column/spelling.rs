@@ -247,23 +247,32 @@ pub(super) fn parse_end_time(
     };
     let abbreviation =
         abbreviation.or(start_abbreviation.filter(|word| UTC_ABBREVIATIONS.contains(word)));
-    let resolve_end = |iso: &str, may_be_swapped| match resolve_iso_time(iso, abbreviation, conventions) {
-        Ok(end) => Ok([end.earlier, end.later]
-            .into_iter()
-            .find(|end| *end > start)
-            .map(|time| Some(PeriodEnd { time, may_be_swapped }))),
-        // The period ends where daylight saving time starts, and so where the next row does.
-        Err(TimeError::Skipped) => Ok(Some(None)),
-        Err(error) => Err(error),
-    };
+    let resolve_end =
+        |iso: &str, may_be_swapped| match resolve_iso_time(iso, abbreviation, conventions) {
+            Ok(end) => Ok([end.earlier, end.later]
+                .into_iter()
+                .find(|end| *end > start)
+                .map(|time| {
+                    Some(PeriodEnd {
+                        time,
+                        may_be_swapped,
+                    })
+                })),
+            // The period ends where daylight saving time starts, and so where the next row does.
+            Err(TimeError::Skipped) => Ok(Some(None)),
+            Err(error) => Err(error),
+        };
     let clock_text = end_text
         .strip_prefix("24:")
         .map_or(end_text.into(), |rest| format!("00:{rest}"));
     let Some(time) =
         (TIME_FORMATS.iter()).find_map(|format| Time::strptime(format, &clock_text).ok())
     else {
-        return resolve_end(&convert_end_to_iso(end_text, conventions.date_order)?, false)?
-            .ok_or(TimeError::EarlyEnd);
+        return resolve_end(
+            &convert_end_to_iso(end_text, conventions.date_order)?,
+            false,
+        )?
+        .ok_or(TimeError::EarlyEnd);
     };
     let pieces = Pieces::parse(&start_iso).map_err(|_| TimeError::Malformed)?;
     let start_time = pieces.time().unwrap_or(Time::MIN);

@@ -17,7 +17,8 @@ pub const ENTSO_E_ZONES: [(&[&str], &str); 4] = [
 ];
 
 /// The columns that give the date of a start or an end that is only a time of day.
-const START_DATE_COLUMNS: [&str; 5] = ["start_date", "date", "day", "delivery_date", "delivery_day"];
+const START_DATE_COLUMNS: [&str; 5] =
+    ["start_date", "date", "day", "delivery_date", "delivery_day"];
 const END_DATE_COLUMNS: [&str; 1] = ["end_date"];
 
 #[derive(Clone, Copy)]
@@ -117,8 +118,9 @@ pub fn read_timed_rows(
             row.check_title(is_time)?;
         }
         let end_text = join_date_and_time(row, &END_DATE_COLUMNS, end_columns);
-        let end =
-            start.and_then(|start| parse_end_time(&texts[index], end_text.as_deref(), start, conventions));
+        let end = start.and_then(|start| {
+            parse_end_time(&texts[index], end_text.as_deref(), start, conventions)
+        });
         read_row(TimedRow { row, start, end })
     })?;
     Ok(())

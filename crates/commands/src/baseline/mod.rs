@@ -296,7 +296,10 @@ impl BaselineService {
     fn apply_change(&mut self) {
         (self.outputs).push_back(ServiceOutput::ApplyBaseline(self.get_held()));
         (self.is_store_due, self.store_poll_at) = (true, Some(Instant::default()));
-        self.send_progress(|_| true);
+        // A site states its floor only in a new session.
+        if self.id.is_gateway() {
+            self.send_progress(|_| true);
+        }
     }
 
     fn send_message(&mut self, message: &Message, is_recipient: impl Fn(NodeId) -> bool) {
@@ -394,7 +397,9 @@ impl StoredService for BaselineService {
             && self.store_poll_at.take().is_some()
         {
             self.stored_sequence = self.get_sequence();
-            self.send_progress(|_| true);
+            if self.id.is_gateway() {
+                self.send_progress(NodeId::is_gateway);
+            }
         }
     }
 

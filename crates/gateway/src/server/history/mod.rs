@@ -22,13 +22,11 @@ pub(super) use zones::ZoneSampler;
 use anyhow::{Context, Result};
 use database::open_database;
 use digests::verify_hours;
-use nexbridge_api::{
-    Event, EventKind, HistoryTable, HourlyScore, PowerSample, Status, get_variant_name,
-};
+use events::{insert_event, read_newest_events};
+use nexbridge_api::{Event, EventKind, HistoryTable, HourlyScore, PowerSample, Status};
 use repair::{RepairState, is_caused_by_corruption, repair_history};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, params};
-use events::{insert_event, read_newest_events};
 use schema::{COMMANDS, EVENTS, HOUR_MS, POWER, SCORES, TABLES, Table, ZONES};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
