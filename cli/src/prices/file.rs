@@ -104,7 +104,7 @@ pub fn read_price_file(
     options: &TimeOptions,
 ) -> Result<Vec<PriceChange>, FileError> {
     let layout = Layout::detect(path, &list_layouts())?;
-    let (columns, time_column) = (layout.columns, layout.get_time_column());
+    let columns = layout.columns;
     let (mut rows, mut late_lines) = (BTreeMap::new(), Vec::new());
     read_timed_rows(
         path,
@@ -112,7 +112,12 @@ pub fn read_price_file(
         &[],
         MAX_ROW_COUNT,
         options,
-        |TimedRow { row, start, .. }| {
+        |TimedRow {
+             row,
+             start,
+             reject_start,
+             ..
+         }| {
             let energy_price = parse_price_cell(row, columns, PriceKind::Energy)?;
             let throughput_price = parse_price_cell(row, columns, PriceKind::Throughput)?;
             let time = match start {
@@ -121,11 +126,11 @@ pub fn read_price_file(
                 Err(TimeError::Skipped) if energy_price.or(throughput_price).is_none() => {
                     return Ok(());
                 }
-                Err(error) => return Err(row.reject_value(time_column, error)),
+                Err(error) => return Err(reject_start(&error)),
             };
             let change = PriceChange {
                 first_interval: find_first_interval(schedule, time)
-                    .map_err(|reason| row.reject_value(time_column, reason))?,
+                    .map_err(|reason| reject_start(&reason))?,
                 energy_price,
                 throughput_price,
             };
@@ -134,7 +139,7 @@ pub fn read_price_file(
             }
             match rows.insert(time, (row.line, change)) {
                 Some((line, other)) if other != change => {
-                    Err(row.reject_value(time_column, format!("has other prices in line {line}")))
+                    Err(reject_start(&format!("has other prices in line {line}")))
                 }
                 _ => Ok(()),
             }
@@ -204,6 +209,7 @@ mod tests {
             "start_time,price_per_mwh\n2027-10-31T00:00Z,45.5\n2027-10-31T01:00Z,-3\n2027-10-31T02:00Z,0\n",
             "start_time,price_per_kwh\n2027-10-31 03:00+01:00,0\n2027-10-31T00:46Z,-0.003\n2027-10-31T02:00+02:00,0.0455\n",
             "start_time,price_per_mwh\n,$\n2027-10-31T00:00Z,$45.50\n2027-10-31T01:00Z,($3.00)\n2027-10-31T02:00Z,0 €\n",
+            "Date,Start time,Price per MWh\n2027-10-31,00:00Z,$45.50\n2027-10-31,01:00Z,$-3\n2027-10-31,02:00Z,$0\n",
             "Day-ahead prices\r\nStart time;Price per MWh\r\n31.10.2027 02:00;45,50\r\n31.10.2027 02:00;-3,00\r\n\r\n31.10.2027 03:00;0\r\n",
             "start_time,price_per_mwh\n10/31/2027 2:00,45.5\n10/31/2027 2:00,-3\n31 Oct 2027 03:00,0\n",
             "start_time\tprice_per_mwh\n2027/10/31 1:00\t99\n2027/10/31 2:00\t45.5\n2027/10/31 2:00\t(3)\n2027/10/31 3:00 AM\t0\n",

@@ -79,8 +79,13 @@ pub fn read_schedule_file(
     let own_layouts = TIME_COLUMNS.map(|column| Layout::new(column, NUMBER_COLUMNS));
     let market_layouts = ENTSO_E_ZONES.map(|zone| Layout::from_entso_e(zone, NUMBER_COLUMNS));
     let layout = Layout::detect(path, &[&own_layouts[..], &market_layouts].concat())?;
-    let (mut periods, time_column) = (BTreeMap::new(), layout.get_time_column());
-    let read_row = |TimedRow { row, start, end }: TimedRow| {
+    let mut periods = BTreeMap::new();
+    let read_row = |TimedRow {
+                        row,
+                        start,
+                        reject_start,
+                        end,
+                    }: TimedRow| {
         let column = find_power_column(row)?;
         if let Some(name) = row
             .get_column_names()
@@ -96,7 +101,7 @@ pub fn read_schedule_file(
             return Ok(());
         }
         let step = ScheduleStep {
-            starts_at: start.map_err(|error| row.reject_value(time_column, error))?,
+            starts_at: start.map_err(|error| reject_start(&error))?,
             power: power.ok_or_else(|| {
                 row.build_error(format!("{column} is empty; write 0 for no power"))
             })?,
@@ -105,7 +110,7 @@ pub fn read_schedule_file(
         let end = end.map_err(|error| row.build_error(format!("the end of the period {error}")))?;
         match periods.insert(step.starts_at, (row.line, Period { step, end })) {
             Some((line, other)) if other != (Period { step, end }) => {
-                Err(row.reject_value(time_column, format!("has another power in line {line}")))
+                Err(reject_start(&format!("has another power in line {line}")))
             }
             _ => Ok(()),
         }
@@ -355,6 +360,15 @@ mod tests {
         );
         let powers_kw = schedule.0.iter().map(|step| step.power.0 / 1_000);
         assert_eq!(Vec::from_iter(powers_kw), [1, 5, 1, 3, 1, 0]);
+    }
+
+    #[test]
+    fn error_quotes_the_value_of_a_date_column() {
+        let message = read_steps("date,from,mw\n03/02/2027,08:00,1\n", "2027-01-31").unwrap_err();
+        assert!(
+            message.contains("`03/02/2027 08:00` does not show the order"),
+            "{message}"
+        );
     }
 
     #[test]

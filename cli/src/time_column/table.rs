@@ -6,6 +6,7 @@ use jiff::tz::TimeZone;
 use nexbridge_tables::FileError;
 use nexbridge_tables::table::{Columns, Row, has_header, read_columns};
 use nexbridge_types::FleetTime;
+use std::fmt::Display;
 use std::path::Path;
 
 /// The time columns of ENTSO-E's exports, and the POSIX `TZ` value that each name states.
@@ -57,7 +58,7 @@ impl Layout {
         Ok(layouts[0])
     }
 
-    pub fn get_time_column(&self) -> &'static str {
+    fn get_time_column(&self) -> &'static str {
         self.columns.required[0]
     }
 
@@ -76,6 +77,8 @@ impl Layout {
 pub struct TimedRow<'a> {
     pub row: &'a Row<'a>,
     pub start: Result<FleetTime, TimeError>,
+    /// Builds an error that quotes the start, with its date.
+    pub reject_start: &'a dyn Fn(&dyn Display) -> FileError,
     /// That of the time column's period, or of an end column. It is after `start`.
     pub end: Result<Option<PeriodEnd>, TimeError>,
 }
@@ -121,7 +124,15 @@ pub fn read_timed_rows(
         let end = start.and_then(|start| {
             parse_end_time(&texts[index], end_text.as_deref(), start, conventions)
         });
-        read_row(TimedRow { row, start, end })
+        let reject_start = &|reason: &dyn Display| {
+            row.build_error(format!("{time_column} `{:.60}` {reason}", texts[index]))
+        };
+        read_row(TimedRow {
+            row,
+            start,
+            reject_start,
+            end,
+        })
     })?;
     Ok(())
 }

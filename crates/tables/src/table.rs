@@ -223,6 +223,7 @@ pub fn parse_number(text: &str, decimal_mark: char) -> Option<f64> {
     let is_group_separator = |character: char| {
         character != decimal_mark && ".,' \u{a0}\u{202f}\u{2019}".contains(character)
     };
+    let text = text.trim_start_matches(CURRENCY_SYMBOLS).trim_start();
     // Accounting formats put a negative number in parentheses.
     let negated = (text.strip_prefix(['-', '\u{2212}']))
         .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));

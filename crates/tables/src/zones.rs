@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 const COLUMNS: [&str; 4] = ["zone", "parent", "max_export_kw", "max_import_kw"];
+/// The names of a spreadsheet's last row with the sums of the columns.
+const TOTAL_NAMES: [&str; 3] = ["total", "grand total", "sum"];
 
 /// Returns `None` for an empty cell.
 pub fn parse_zone_name(row: &Row, column: &str) -> Result<Option<ZoneName>, FileError> {
@@ -49,6 +51,20 @@ pub fn read_zones(path: &Path) -> Result<ZoneTree, FileError> {
         }
         Ok((zone, parse_zone_name(row, "parent")?, row.line))
     })?;
+    if let [others @ .., (last, None, line)] = &rows[..]
+        && TOTAL_NAMES.contains(&last.name.fold_case().as_str())
+        && (others.iter()).all(|row| {
+            row.1
+                .is_none_or(|name| name.fold_case() != last.name.fold_case())
+        })
+        && (0..2).all(|index| {
+            let limits = others.iter().filter_map(|row| row.0.limits[index]);
+            limits.sum::<Power>() == last.limits[index].unwrap_or_default()
+        })
+    {
+        let message = format!("`{}` is the sum of the rows above it; remove it", last.name);
+        return Err(FileError::new(path, message).at_line(*line));
+    }
     let mut zones = ZoneTree(
         (0..)
             .zip(&rows)
@@ -163,6 +179,11 @@ mod tests {
                 &ZONES.replace("top,,", "other,,"),
                 SITES,
                 "parent `top` is not",
+            ),
+            (
+                &format!("{ZONES}Total,,4500,2000\n"),
+                SITES,
+                "line 4: `Total` is the sum",
             ),
             (&ZONES.replace("1500", "-1"), SITES, "max_export_kw"),
         ] {
