@@ -61,6 +61,7 @@ leaves out. [bugs/](bugs) has one file per bug, with its cause and its test.
 - [Fleet time after a restart of every node](fleet-time.md)
 - [A clock for commands, and an anchor for UTC](mesh-time.md)
 - [A schedule that every site holds, and the layers of the command](baseline-layers.md)
+- [Holds that lapse, and ranks that outlast the gateways' disks](lapsed-holds.md)
 - [A review of the mesh time and the cap](mesh-time-review.md)
 - [A link layer of our own for IEC 104](iec104-station.md)
 - [History in SQLite, and a dashboard that polls](gateway-history.md)

@@ -35,6 +35,46 @@ In `privacy audit --observer member --sites 60`, the figure left an error of 7.0
 My first control added the true distance to the rounded figure, and stayed at 7.08: among 1,000 sites one step is 250 points of a site. The control is now not rounded, and so can hardly fail.
 With it, the audit passes at `139f46c3`: the figure leaves 6.98 points, a crashed site's held power 7.56, and the lowest error of any fifth is 5.31.
 
+The unrounded control was the true distance itself, so it tested only the regression. It is now a figure with the batteries' true stored energy, from which
+the estimator measures its steps as it does from the status.
+
+## The recovery among few sites
+
+With steps of 4 points, a target of 50% lay halfway between the figures 48 and 52, and the recovery rested at both: a band of 8 points. That, and not `--max`,
+made 11 unequal sites miss. The table gives the largest distance in points from a model of the mean alone, over ten positions of the secret thresholds.
+It has a day of RegD, a schedule of up to 0.06C, and losses of 5% each way.
+
+| Step | RegD, lead, `--max` | Rest within half a step | Rest only at the nearest figure | No rest between two figures | Integrate within the step |
+|---|---|---|---|---|---|
+| 4 | 0.1C, 300 s, 0.1C | 5.5 to 7.0 | 3.7 to 7.0 | 2.8 to 4.9 | 2.8 to 5.1 |
+| 4 | 0.1C, 300 s, 1C | 5.2 to 7.1 | 3.6 to 6.7 | 2.9 to 4.8 | 2.8 to 5.1 |
+| 8 | 0.1C, 300 s, 0.1C | 5.4 to 10.9 | | | 3.7 to 9.5 |
+| 0.25 | 0.1C, 300 s, 0.1C | 3.1 to 3.3 | The same | The same | 3.1 to 3.4 |
+| 0.25 | 0.2C, 300 s, 0.2C | 5.1 to 5.4 | The same | The same | 5.1 to 5.4 |
+| 0.25 | 0.25C, 60 s, 0.25C | 4.7 to 5.0 | The same | The same | 4.8 to 5.0 |
+
+Without a rest, the recovery reverses for ever and moves twice the energy. The gateways therefore integrate the metered power, and clamp the result to the figure's step.
+Both inputs are in the status, so the recovery shows nothing that a reader who times the steps lacks. The thresholds' secret offset of up to half a step remains,
+as does what the signal moves during the lead: from about 0.2C, 5 points take a shorter one.
+
+| Simulation of 11 unequal sites, with the first row's powers | Largest distance | P1 to P4 |
+|---|---|---|
+| Resting within half a step, one day | 5.52 points | Held |
+| Integrating, one week, run once | 3.62 points | Held |
+
+Both had the generator's default fleet, seed 0, one gateway, epochs of 1 s and no faults, and repeated PJM's RegD signal of 22 July 2020 every day.
+
+## A step on real processes
+
+20 sites and 3 gateways of a release build ran on three busy cores, with round trips of 36 to 54 ms and 2% loss. The batteries were the models of
+[the fleet harness](../tests/known_issues/scripts/cluster/fleet_harness.py), with a lag of 50 ms and no commissioning, sampled every 5 ms. The schedule reversed 50 times,
+every 3 s, to 10 to 50% of the rating. The table gives the time from a step's UTC until the summed power entered a band and stayed in it.
+
+| Band | Median | Latest | Within 0.05 s |
+|---|---|---|---|
+| The response's tolerance: 1% of the larger of the old and the new power | 0.013 s | 0.024 s | 50 of 50 |
+| 1% of the new power | 0.024 s | 0.067 s | 46 of 50 |
+
 ## What went wrong
 
 - At first a site balanced only while an announcement said that the baseline runs. In an island no gateway says so, so a restarted site was idle, and the others
@@ -50,8 +90,8 @@ With it, the audit passes at `139f46c3`: the figure leaves 6.98 points, a crashe
 ## Result
 
 - The command campaign, in which half of the seeds have offsets and schedules, passed seeds 0 to 99.
-- `--schedule` failed 2 of seeds 0 to 79, which are a [known issue](../docs/known-issues.md). 22 broke the bound on a fault's cost, about as many as without a schedule.
-- A simulated week stayed within 3.81 points of a target of 50%. P1 to P4 held, and the last announced step was reached 0.16 s before its time.
+- `--schedule` failed 2 of seeds 0 to 79, because [offsets waited](lapsed-holds.md) after a restart. 22 broke the bound on a fault's cost, about as many as without a schedule.
+- Before the estimate within a step, a simulated week stayed within 3.81 points of a target of 50%. P1 to P4 held, and the last announced step was reached 0.16 s before its time.
   It had 11 equal sites of 2 MWh, one gateway, epochs of 1 s, RegD at 0.1C, a quarter-hour schedule of up to 0.06C, and a recovery of up to 0.1C with a lead of 300 s.
   I chose the equal sites and the amplitude after the first day and a model of the mean alone. That model exceeds 5 points from about 0.15C at this lead.
 - `variants` made 126 copies of a schedule file. The import read 98 as expected, rejected 28 with a cause, and misread none.

@@ -90,8 +90,6 @@ A second model found two holes in the first version: a later anchor cleared the 
 
 - The settlement log does not record the anchor. The command log has `set_time`, and the events have each step.
 - The initiator could start the announcement that begins an era at once, instead of a period later.
-- A gateway with an old disk counts toward the majority that vouches for the highest stored rank.
-- `status --events` sorts by fleet time, so after a step back the new events precede the old ones.
 - No host with a synchronized clock was available, so only the protocol's tests have covered that flag.
 
 ## Detailed rules

@@ -387,22 +387,7 @@ fn capped_island_cancels_the_offsets_of_its_inverters() {
 
 #[test]
 fn offset_follows_a_restart_of_the_gateway_at_once() {
-    assert_rule_holds_in_campaign(Campaign::Schedule, &[46], "truthful_status");
-}
-
-/// The only gateway reboots at 8.7 s, and then reaches 3 of 17 sites, which give it a new era but no anchor.
-#[test]
-fn offset_does_not_wait_for_the_anchor() {
-    let scenario = generate_random_scenario(Campaign::Schedule, 54).unwrap();
-    let options = SimulationOptions {
-        seed: 54,
-        ..SimulationOptions::default()
-    };
-    let mut simulation = Simulation::new(&scenario, options).unwrap();
-    simulation.advance_to(16.0);
-    let status = &simulation.fetch_statuses()[0];
-    assert!(!status.clocks.is_anchored);
-    assert_eq!(status.commanded_w, scenario.setpoints[1].power.0);
+    assert_rule_holds_in_campaign(Campaign::Schedule, &[46, 54], "truthful_status");
 }
 
 /// Every site loses its disk while its new meter reads zero.
