@@ -3,7 +3,7 @@
 | File | Before | Now |
 |---|---|---|
 | A last period `08:15 - 08:00` | It lasted until the next day | Refused, unless a neighboring period adjoins it or it ends a day |
-| Two rows without ends, the second with 0 W | An end marker | A period, as in every evenly spaced list |
+| Two rows without ends, the second with 0 W | An end marker | Refused as ambiguous if they are at most 1 h apart. Reading it as a period was tried, and misread a test's own file |
 | A separate date column, or an end `2027-01-12 24:00` | Refused | Read |
 | A price `$-2.25` | Refused | Read |
 | A last row `Total` in `zones.csv` | A zone without sites | Refused |

@@ -206,8 +206,14 @@ fn find_file_end(periods: &[Period]) -> Result<Option<FleetTime>, &'static str> 
     let common_ms = (lengths_ms.next()).filter(|first_ms| {
         *first_ms <= HOUR_MS && lengths_ms.all(|length_ms| length_ms == *first_ms)
     });
+    let is_second_zero = periods.len() == 2 && last.step.power == Power::ZERO;
     match (last.get_end(), common_ms) {
         (Some(end), _) => Ok(Some(end)),
+        (None, Some(_)) if is_second_zero && periods[0].end.is_some() => Ok(None),
+        // Two rows do not show whether the file is a list of equal periods.
+        (None, Some(_)) if is_second_zero => Err(
+            "this row may be a period of 0 W, or only the end of the first; add a column end_time",
+        ),
         (None, Some(length_ms)) => Ok(Some(FleetTime(last.step.starts_at.0 + length_ms))),
         (None, None) if last.step.power == Power::ZERO && periods.len() > 1 => Ok(None),
         (None, None) => Err(
@@ -314,8 +320,8 @@ mod tests {
                 vec![(0, 1_000), (60, 2_000), (240, 0)],
             ),
             (
-                "08:00,1\n2027-01-31 08:15,0",
-                vec![(0, 1_000), (15, 0), (30, 0)],
+                "08:00 - 08:15,1\n2027-01-31 08:15,0",
+                vec![(0, 1_000), (15, 0)],
             ),
             ("08:00,1\n2027-01-31 10:00,0", vec![(0, 1_000), (120, 0)]),
             ("20:00 - 00:00,1", vec![(720, 1_000), (960, 0)]),
@@ -378,6 +384,11 @@ mod tests {
             ("power_mw,power_kw", "08:00,1,1000", "could be the power"),
             ("power_mw", "08:00,1", "has no end"),
             ("power_mw", "08:00,5\n2027-01-31 14:00,3", "has no end"),
+            (
+                "mw",
+                "08:00,1\n2027-01-31 08:15,0",
+                "line 3: this row may be a period",
+            ),
             ("mw", "08:15 - 08:00,5", "line 2: the end's time of day"),
             ("mw", "00:15 - 00:00,5", "line 2: the end's time of day"),
             (
@@ -428,7 +439,7 @@ mod tests {
             ),
             (
                 "power_mw,ramp_mw_per_min",
-                "08:00,20,1\n2027-01-31 08:15,0,",
+                "08:00,20,1\n2027-01-31 08:15,1,",
                 "line 2: its ramp does not reach",
             ),
         ] {

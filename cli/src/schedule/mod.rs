@@ -232,9 +232,14 @@ pub fn describe_baseline(summary: Option<BaselineSummary>) -> String {
 /// The output is valid input for `schedule import`.
 fn print_steps(steps: &[ScheduleStep]) {
     println!("start_time,power_mw,ramp_mw_per_min");
-    for step in steps {
+    for (index, step) in steps.iter().enumerate() {
         let [power, ramp] =
             [step.power, step.ramp].map(|power| format_number(power.0 as f64 / 1e6));
-        println!("{},{power},{ramp}", format_time(step.starts_at.0));
+        // Otherwise the second of two rows could be a period.
+        let end = match steps {
+            [_, last] if index == 0 => format!(" - {}", format_time(last.starts_at.0)),
+            _ => String::new(),
+        };
+        println!("{}{end},{power},{ramp}", format_time(step.starts_at.0));
     }
 }

@@ -44,7 +44,7 @@ fn schedule_runs_without_its_client_without_one_gateway_and_after_a_reboot_of_al
     fleet.wait_for_status("two gateways hold the command", |status| {
         status.reachable_gateways.len() == 2
     });
-    import_schedule(&fleet, &[(5, -1), (1_800, 0)], "");
+    import_schedule(&fleet, &[(5, -1), (600, -1), (1_800, 0)], "");
     fleet.wait_for_power(-1_000_000);
     // The earlier schedule continues after the new one's end.
     assert_contains(
