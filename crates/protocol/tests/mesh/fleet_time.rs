@@ -567,6 +567,34 @@ fn superseded_hold_does_not_return_after_a_blackout_with_an_old_gateway_disk() {
     check_superseded_hold_after_a_blackout(false);
 }
 
+/// A known issue: no site stores a rank while all gateways are present.
+#[test]
+#[should_panic(expected = "total power is")]
+fn superseded_hold_does_not_return_after_a_blackout_if_all_gateways_have_old_disks() {
+    let mut network = start_ring(6, 1);
+    let hold_rank = get_mesh_time(&network, 6).to_rank();
+    network.submit_setpoint(6, network.build_setpoint(hold_rank, 600_000, 10_000));
+    network.run_for(2.0);
+    let mut stored_states = [None; 7];
+    stored_states[6] = Some(network.hosts[6].node.get_command_state());
+    let newer_rank = get_mesh_time(&network, 6).to_rank();
+    network.submit_setpoint(6, network.build_setpoint(newer_rank, -600_000, 10_000));
+    network.run_for(3.0);
+    for (host, state) in network.hosts[..6].iter().zip(&mut stored_states) {
+        *state = (host.node.must_store_command_state()).then(|| host.node.get_command_state());
+    }
+    reboot_hosts(&mut network, 0..7);
+    for (host, state) in network.hosts.iter_mut().zip(stored_states) {
+        host.node.restore_command_state(state.unwrap_or_default());
+    }
+    network.run_for(10.0);
+    let renewal = network.build_setpoint(hold_rank, 600_000, 10_000);
+    let renewal = Signed::new(renewal, &OPERATOR);
+    drop(network.hosts[6].node.submit_setpoint(network.now, renewal));
+    network.run_for(2.0);
+    network.assert_power(0..6, 0);
+}
+
 #[test]
 fn false_rank_of_a_site_ends_no_hold_that_has_outlasted_a_blackout() {
     let mut network = start_ring(6, 1);
