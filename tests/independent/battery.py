@@ -5,7 +5,7 @@ import random
 import struct
 from collections import deque
 from ctypes import Array, c_double
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 STEP_S = 0.01
 BASE_ADDRESS = 40000
@@ -67,6 +67,24 @@ def draw_parameters(site_id: int) -> Parameters:
         refresh_s=refresh_s,
         noise_fraction=0.002,
         hidden_limit_fraction=rng.uniform(0.3, 0.8) if is_limited else 1,
+    )
+
+
+def draw_ideal_parameters(site_id: int, charge_percent: float) -> Parameters:
+    """The same battery with an exact meter, behind an inverter with a first-order lag of 50 ms."""
+    return replace(
+        draw_parameters(site_id),
+        charge_percent=charge_percent,
+        gain=1,
+        droop_fraction=0,
+        offset_fraction=0,
+        dead_time_s=0,
+        lag_s=0.05,
+        is_second_order=False,
+        ramp_fraction_per_s=1000,
+        refresh_s=STEP_S,
+        noise_fraction=0,
+        hidden_limit_fraction=1,
     )
 
 
@@ -137,6 +155,7 @@ class Battery(SunSpecDevice):
         self.violation_count = 0
         self.limit_w = math.inf
         self.register_origins_wh = (0.0, 0.0)
+        self.is_meter_stalled = False
         self.power_exponent = math.ceil(math.log10(parameters.rating_w / 25000))
         self.store_point(701, 3, "HHH", 1, 3, 1)
         self.store_point(701, 116, "h", self.power_exponent)
@@ -159,7 +178,9 @@ class Battery(SunSpecDevice):
 
     def set_fault(self, action: str, is_active: bool) -> None:
         """A trip is reported, and a derate to 5% is not."""
-        if action != "meter_reset":
+        if action == "meter_stall":
+            self.is_meter_stalled = is_active
+        elif action != "meter_reset":
             fraction = 0.05 if action == "derate" else 0
             self.limit_w = (
                 fraction * self.parameters.rating_w if is_active else math.inf
@@ -205,11 +226,9 @@ class Battery(SunSpecDevice):
             self.store_point(701, 10, "h", round(reading_w / 10**self.power_exponent))
 
     def read_registers(self, index: int, byte_count: int) -> bytes:
-        self.store_point(
-            701, 19, "Q", int(self.discharged_wh - self.register_origins_wh[0])
-        )
-        self.store_point(
-            701, 23, "Q", int(self.charged_wh - self.register_origins_wh[1])
-        )
+        if not self.is_meter_stalled:
+            discharged_wh, charged_wh = self.register_origins_wh
+            self.store_point(701, 19, "Q", int(self.discharged_wh - discharged_wh))
+            self.store_point(701, 23, "Q", int(self.charged_wh - charged_wh))
         self.store_point(713, 4, "H", round(10 * self.get_charge_percent()))
         return super().read_registers(index, byte_count)

@@ -25,7 +25,9 @@ SUBMISSION_DELAY_S = 0.5
 def compute_tolerance(
     run: Recording, expected_w: float, has_balancing_floor: bool = True
 ) -> float:
-    """The floors are those of field inverters."""
+    """Field inverters have higher floors."""
+    if run.plan.has_ideal_inverters:
+        return float(max(0.01 * abs(expected_w), 0.0001 * run.plan.rating_w))
     floor_w = max(0.0001, 0.0015 / run.plan.site_count**0.5) * run.plan.rating_w
     if has_balancing_floor:
         largest_w = max(parameters.rating_w for parameters in run.parameters)
@@ -150,7 +152,7 @@ def check_status(run: Recording) -> Cases:
             disconnected = run.list_disconnected_sites(time_s) & run.list_members(
                 time_s
             )
-            count = status["unreachable_site_count"]
+            count = status["unreachable_site_count"] - status["pending_site_count"]
             yield (
                 len(absent) <= count <= len(disconnected),
                 f"{prefix}: unreachable_site_count is {count}, and {len(absent)} sites are absent",
@@ -159,7 +161,9 @@ def check_status(run: Recording) -> Cases:
                 sum(run.parameters[int(site)].capacity_wh for site in sites)
                 for sites in (absent, disconnected)
             )
-            capacity_wh = status["unreachable_capacity_wh"]
+            capacity_wh = (
+                status["unreachable_capacity_wh"] - status["pending_capacity_wh"]
+            )
             yield (
                 lowest_wh <= capacity_wh <= highest_wh,
                 f"{prefix}: unreachable_capacity_wh is {capacity_wh}, expected {lowest_wh}",
@@ -313,7 +317,9 @@ def check_circulation(run: Recording) -> Cases:
 
 
 def check_balance(run: Recording) -> Cases:
-    """The plan's initial spread needs under 50 s, so the band holds from the deadline to the first disturbance."""
+    """The initial spread of field inverters needs under 50 s, so the band holds from the deadline to the first disturbance."""
+    if run.plan.has_ideal_inverters:
+        return
     start_s = (
         max([run.commands[0][0], *run.plan.join_times_s.values()]) + BALANCE_DEADLINE_S
     )

@@ -5,13 +5,14 @@ import sys
 from pathlib import Path
 
 import check_dispatch
+import check_features
 import check_membership
 import check_settlement
 from recording import load_recording
 
 CHECKS = {
     name.removeprefix("check_"): function
-    for module in (check_dispatch, check_settlement, check_membership)
+    for module in (check_dispatch, check_settlement, check_membership, check_features)
     for name, function in vars(module).items()
     if name.startswith("check_")
 }

@@ -10,6 +10,7 @@ from event_log import Event
 from plan import INTERVAL_S, OPERATOR_PAYMENT
 from recording import CHARGED, DISCHARGED, Array, Recording
 from run_host import RECORD_COLUMNS
+from timeline import Fault
 
 SAVE_DEADLINE_S = 30
 # The period at which run_host.py reads each ledger, with a margin.
@@ -20,6 +21,11 @@ READING_AGE_S = 2
 FILING_S = 8
 # An inverter's offset moves a few Wh before its site has filed the opening registers.
 OPENING_DEADLINE_S = 8
+MAX_PRICE_SPREAD_PER_WH = 0.4e-3
+# A register's adjustment is divided in whole Wh among up to 4 intervals, in each direction.
+MAX_ROUNDING_PICOS = 8 * MAX_PRICE_SPREAD_PER_WH * 1e12
+# Each of two stalled registers may lack this long at the rating before the site estimates it.
+UNNOTICED_STALL_S = 3
 
 
 def list_headers(run: Recording) -> list[dict[str, Any]]:
@@ -60,6 +66,15 @@ def list_saved_records(run: Recording, site: str) -> set[tuple[str, ...]]:
 
 def list_lost_sites(run: Recording) -> set[str]:
     return run.list_absent_nodes(run.plan.end_s)
+
+
+def list_stalled_sites(run: Recording) -> set[str]:
+    return {
+        site
+        for f in run.plan.device_faults
+        if f.action == "meter_stall"
+        for site in f.nodes
+    }
 
 
 def check_permanence(run: Recording) -> Cases:
@@ -142,8 +157,14 @@ def check_positions(run: Recording) -> Cases:
                 ) * header["energy_price_micros_per_kwh"] + (
                     discharged + charged - weight_kwh * header["throughput_mwh_per_kwh"]
                 ) * header["throughput_price_micros_per_kwh"]
+                is_adjusted = any(
+                    row[name] != row[f"filed_{name}"]
+                    for name in ("discharged_wh", "charged_wh")
+                )
                 yield (
-                    money == int(row["money_picos"]),
+                    abs(money - int(row["money_picos"]))
+                    <= MAX_ROUNDING_PICOS
+                    * (is_adjusted and site in list_stalled_sites(run)),
                     f"site {site}: {row} differs from {header}",
                 )
         difference = sum(int(row["money_picos"]) for row in rows)
@@ -155,8 +176,9 @@ def check_positions(run: Recording) -> Cases:
 
 
 def has_reading(run: Recording, site: str, time_s: float) -> bool:
-    """False if the site did not run at `time_s`, or lost its disk before it could file that reading."""
-    faults = [fault for fault in run.faults if site in fault.nodes]
+    """False if the site did not run at `time_s`, its registers stalled, or it lost its disk before it could file that reading."""
+    stalls = [f for f in run.plan.device_faults if f.action == "meter_stall"]
+    faults = [fault for fault in run.faults + stalls if site in fault.nodes]
     filing_s = max(
         [
             time_s,
@@ -226,6 +248,7 @@ def check_save_time(run: Recording) -> Cases:
         for event in run.get_events("command")
         if "rebuild-log" in event["arguments"]
     ]
+    fleet_outages.append(Fault("clock", [], *run.plan.timeline.clock_fault_s))
     for site in set(run.plan.sites) - list_lost_sites(run):
         outages = [
             f for f in run.faults if site in run.list_disconnected_sites(f.start_s)
@@ -358,6 +381,9 @@ def compare_close_with_meters(run: Recording, period: int, close: Event) -> Case
     )
     lost = [int(site) for site in list_lost_sites(run)]
     margins = 0.01 + np.ptp(earnings, axis=0)
+    for id in map(int, list_stalled_sites(run)):
+        unnoticed_wh = 2 * run.parameters[id].rating_w * UNNOTICED_STALL_S / 3600
+        margins[id] += unnoticed_wh * MAX_PRICE_SPREAD_PER_WH
     margins += (margins.sum() + abs(earnings[0, lost]).sum()) * weights / weights.sum()
     amounts = (
         earnings[0] + (OPERATOR_PAYMENT - earnings[0].sum()) * weights / weights.sum()

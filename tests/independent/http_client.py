@@ -1,4 +1,4 @@
-"""Signs setpoints, stops and prices as docs/http-api.md and docs/prices.md describe."""
+"""Signs setpoints, stops, releases and prices as docs/http-api.md and docs/prices.md describe."""
 
 import json
 import ssl
@@ -37,6 +37,18 @@ class HttpClient:
             urllib.request.HTTPSHandler(context=context),
         )
         self.fleet_id = ""
+        self.gateway_mask = 7
+        # The mesh time minus the monotonic clock.
+        self.mesh_offset_ms = 0
+
+    def store_status(self, status: dict[str, Any]) -> None:
+        self.fleet_id, self.gateway_mask = status["fleet_id"], status["gateway_mask"]
+        if status["holds_command"] and "ticket" in status:
+            monotonic_ms = time.monotonic_ns() // 10**6
+            self.mesh_offset_ms = status["ticket"]["mesh_time_ms"] - monotonic_ms
+
+    def get_mesh_time_ms(self) -> int:
+        return self.mesh_offset_ms + time.monotonic_ns() // 10**6
 
     def send_request(
         self, url: str, body: object = None, timeout_s: float = 2
@@ -58,9 +70,9 @@ class HttpClient:
             return 0, str(error)
 
     def sign_body(
-        self, kind: str, payload: bytes, **fields: object
+        self, kind: str, payload: bytes, sequence: int = 0, **fields: object
     ) -> dict[str, object]:
-        sequence = time.time_ns() // 1000
+        sequence = sequence or time.time_ns() // 1000
         prefix = (
             f"nexbridge {kind}\0".encode()
             + bytes.fromhex(self.fleet_id)
@@ -75,13 +87,20 @@ class HttpClient:
         }
 
     def sign_setpoint(
-        self, power_w: int, lifetime_ms: int, is_remote: bool = False
+        self,
+        power_w: int,
+        lifetime_ms: int,
+        is_remote: bool = False,
+        uses_ticket: bool = False,
     ) -> dict[str, object]:
-        """With `is_remote`, it does not lock the station out."""
+        """With `is_remote`, it does not lock the station out. Without `uses_ticket`, it is signed in fleet time."""
+        now_us = (
+            1000 * self.get_mesh_time_ms() if uses_ticket else time.time_ns() // 1000
+        )
         fields = {
-            "issued_at_ms": time.time_ns() // 10**6,
+            "issued_at_ms": now_us // 1000,
             "lifetime_ms": lifetime_ms,
-            "gateway_mask": 7,
+            "gateway_mask": self.gateway_mask,
         }
         payload = (
             encode_zigzag(power_w)
@@ -91,12 +110,20 @@ class HttpClient:
         if is_remote:
             fields["is_remote"] = True
             payload += b"\1"
-        return self.sign_body("setpoint v1", payload, power_w=power_w, **fields)
+        return self.sign_body("setpoint v1", payload, now_us, power_w=power_w, **fields)
 
     def sign_stop(self) -> dict[str, object]:
         now_ms = time.time_ns() // 10**6
         payload = b"\1" + encode_varint(now_ms) + self.public_key
         return self.sign_body("stop v1", payload, is_stopped=True, issued_at_ms=now_ms)
+
+    def sign_release(self, status: dict[str, Any]) -> dict[str, object]:
+        ids = [stop["id"] for stop in status["stops"]]
+        payload = (
+            encode_varint(len(ids)) + bytes.fromhex("".join(ids)) + self.public_key
+        )
+        rank = 1000 * status["ticket"]["mesh_time_ms"]
+        return self.sign_body("release v1", payload, rank, stop_ids=ids)
 
     def sign_prices(
         self, interval: int, energy_micros: int, throughput_micros: int

@@ -1,10 +1,13 @@
 """The layout, setpoints and faults of a run, which every host derives from the same settings."""
 
+import math
 import random
 from dataclasses import dataclass
 from functools import cached_property
 
-from battery import draw_parameters
+from battery import Parameters, draw_ideal_parameters, draw_parameters
+from feature_profiles import DURATION_S, FEATURE_PROFILES, TimelineBuilder, draw_links
+from timeline import Fault, Timeline
 
 GATEWAYS = ["g0", "g1", "g2"]
 SITES_PER_SHARD = 50
@@ -22,21 +25,8 @@ PROFILE_DURATIONS_S = {
     "quiet": 120,
     "steady": 1020,
     "upgrade": 240,
-}
-
-
-@dataclass(frozen=True)
-class Fault:
-    """`action` is kill, pause, wipe, rollback, partition, add, rekey or a lie of dishonest_site.patch.
-
-    A rollback restores the disk of the node's last kill, if any. The revision of an add or a rekey is published
-    at `end_s`, when the node starts with it.
-    """
-
-    action: str
-    nodes: list[str]
-    start_s: float
-    end_s: float
+} | dict.fromkeys(FEATURE_PROFILES, DURATION_S)
+MOVED_PORT_OFFSET = 1000
 
 
 @dataclass(frozen=True)
@@ -73,19 +63,56 @@ class Plan:
     def sites(self) -> list[str]:
         return [str(id) for id in range(self.site_count)]
 
+    @property
+    def has_ideal_inverters(self) -> bool:
+        return self.profile in FEATURE_PROFILES
+
+    @property
+    def gateways(self) -> list[str]:
+        if self.has_ideal_inverters:
+            return [f"g{index}" for index in range(FEATURE_PROFILES[self.profile][1])]
+        return GATEWAYS
+
+    @cached_property
+    def parameters(self) -> list[Parameters]:
+        if not self.has_ideal_inverters:
+            return [draw_parameters(id) for id in range(self.site_count)]
+        rng, spread = random.Random(self.seed), FEATURE_PROFILES[self.profile][2]
+        return [
+            draw_ideal_parameters(id, 50 + rng.uniform(-spread, spread))
+            for id in range(self.site_count)
+        ]
+
+    @cached_property
+    def timeline(self) -> Timeline:
+        ratings_w = [parameters.rating_w for parameters in self.parameters]
+        builder = TimelineBuilder(
+            self.seed, ratings_w, self.gateways, len(self.host_addresses)
+        )
+        if self.has_ideal_inverters:
+            FEATURE_PROFILES[self.profile][0](builder)
+        return builder.timeline
+
     @cached_property
     def rating_w(self) -> int:
-        return sum(draw_parameters(id).rating_w for id in range(self.site_count))
+        return sum(parameters.rating_w for parameters in self.parameters)
 
     def get_host(self, node: str) -> int:
         return int(node.removeprefix("g")) % len(self.host_addresses)
 
-    def get_mesh_address(self, node: str) -> str:
-        offset = GATEWAYS.index(node) if node in GATEWAYS else 3 + int(node)
-        return f"{self.host_addresses[self.get_host(node)]}:{self.first_port + 100 + offset}"
+    def get_mesh_port(self, node: str, time_s: float = 0) -> int:
+        change_s = self.timeline.address_change_times_s.get(node, math.inf)
+        offset = (self.gateways + self.sites).index(node)
+        return self.first_port + 100 + offset + MOVED_PORT_OFFSET * (time_s > change_s)
+
+    def get_mesh_address(self, node: str, time_s: float = 0) -> str:
+        return f"{self.host_addresses[self.get_host(node)]}:{self.get_mesh_port(node, time_s)}"
 
     def get_http_address(self, gateway: str) -> str:
-        return f"{self.host_addresses[self.get_host(gateway)]}:{self.first_port + 1 + GATEWAYS.index(gateway)}"
+        return f"{self.host_addresses[self.get_host(gateway)]}:{self.first_port + 1 + self.gateways.index(gateway)}"
+
+    def get_url(self, gateway: str) -> str:
+        return f"https://{self.get_http_address(gateway)}"
 
     def get_shard(self, site_id: int) -> int:
         return site_id // SITES_PER_SHARD
@@ -105,14 +132,9 @@ class Plan:
 
     @cached_property
     def links(self) -> list[tuple[int, int]]:
-        """The union of three random cycles of the initial members, so the degree is at most 6."""
-        rng = random.Random(self.seed)
+        """The links of the initial members."""
         ids = [int(site) for site in self.sites if site not in self.join_times_s]
-        cycles = [rng.sample(ids, len(ids)) for _ in range(3)]
-        pairs = [
-            (cycle[i - 1], cycle[i]) for cycle in cycles for i in range(len(cycle))
-        ]
-        return sorted({(min(pair), max(pair)) for pair in pairs})
+        return draw_links(ids, random.Random(self.seed))
 
     @cached_property
     def setpoints(self) -> list[tuple[int, int]]:
@@ -175,7 +197,7 @@ class Plan:
                 Fault("kill", shuffled[::4], loss_s, 196),
                 Fault("wipe", GATEWAYS, loss_s, 138),
             ]
-        return []
+        return self.timeline.faults
 
     def list_membership_faults(self, third: list[str]) -> list[Fault]:
         """The seed selects the step of a clearing at which each change occurs. Sites 2, 5 and 8 are in `third`."""
@@ -208,8 +230,8 @@ class Plan:
     def join_times_s(self) -> dict[str, float]:
         return {
             site: fault.end_s
-            for fault in self.enrollments
-            if fault.action == "add"
+            for fault in self.faults
+            if fault.action in ("add", "join")
             for site in fault.nodes
         }
 
@@ -257,9 +279,9 @@ class Plan:
 
     @cached_property
     def device_faults(self) -> list[Fault]:
-        """`action` is trip, derate or meter_reset."""
+        """`action` is trip, derate, meter_reset or meter_stall."""
         rng = random.Random(self.seed)
-        return [
+        return self.timeline.device_faults + [
             Fault(
                 action,
                 rng.sample(self.sites, self.site_count // 15),

@@ -11,8 +11,8 @@ from secrets import token_hex
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from battery import draw_parameters
-from plan import GATEWAYS, INTERVAL_S, Plan
+from feature_profiles import format_links
+from plan import INTERVAL_S, Plan
 from product import run_command, try_command
 
 
@@ -30,8 +30,8 @@ def create_credentials(plan: Plan, directory: Path) -> None:
 
 def create_enrollment(plan: Plan, node: str, key_directory: Path) -> None:
     options = [f"--id={node}", f"--address={plan.get_mesh_address(node)}"]
-    if node not in GATEWAYS:
-        parameters = draw_parameters(int(node))
+    if node not in plan.gateways:
+        parameters = plan.parameters[int(node)]
         options.append(f"--capacity-kwh={parameters.capacity_wh // 1000}")
         options += [
             f"--max-{name}-kw={parameters.rating_w // 1000}"
@@ -60,12 +60,12 @@ def prepare_fleet(plan: Plan, directory: Path) -> None:
     directory.mkdir(parents=True)
     (directory / "plan.json").write_text(json.dumps(asdict(plan)))
     create_credentials(plan, directory)
-    for node in plan.sites + GATEWAYS:
+    for node in plan.sites + plan.gateways:
         if node not in plan.join_times_s:
             create_enrollment(plan, node, directory / "keys")
-    (directory / "links.csv").write_text(
-        "site_a,site_b\n" + "".join(f"{a},{b}\n" for a, b in plan.links)
-    )
+        elif plan.has_ideal_inverters:
+            create_enrollment(plan, node, directory / "new-keys")
+    (directory / "links.csv").write_text(format_links(plan.links))
     client_key = Ed25519PrivateKey.generate()
     (directory / "client.key").write_bytes(client_key.private_bytes_raw())
     text = run_command("fleet", "operator", "create-key", directory / "station.key")
@@ -92,13 +92,13 @@ def commission_sites(plan: Plan, directory: Path) -> None:
             "site",
             "commission",
             f"--key={directory}/keys/{site_id}.key",
-            f"--test-power-kw={draw_parameters(site_id).rating_w // 1000}",
+            f"--test-power-kw={plan.parameters[site_id].rating_w // 1000}",
             *plan.get_battery_options(site_id),
         )
         if process.returncode:
             print(
                 site_id,
-                draw_parameters(site_id),
+                plan.parameters[site_id],
                 process.stdout,
                 process.stderr,
                 flush=True,

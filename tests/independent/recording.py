@@ -10,14 +10,17 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from battery import STEP_S, Parameters, draw_parameters
+from battery import STEP_S, Parameters
 from event_log import Event, read_events
-from plan import GATEWAYS, Fault, Plan
-from serve_batteries import STEPS_PER_EVENT
+from network import LATENESS_THRESHOLD_S
+from plan import Plan
+from serve_batteries import STEPS_PER_EVENT, STEPS_PER_SITE_POWER
+from timeline import Fault
 
 Array = NDArray[np.float64]
 Row = dict[str, str]
 STATE_PERIOD_S = STEP_S * STEPS_PER_EVENT
+SITE_POWER_PERIOD_S = STEP_S * STEPS_PER_SITE_POWER
 AUDIT_DEADLINE_S = 60
 DISCHARGED, CHARGED, CHARGE_PERCENT, POWER = range(4)
 
@@ -32,9 +35,9 @@ class Recording:
     def get_events(self, kind: str) -> list[Event]:
         return self.events.get(kind, [])
 
-    @cached_property
+    @property
     def parameters(self) -> list[Parameters]:
-        return [draw_parameters(id) for id in range(self.plan.site_count)]
+        return self.plan.parameters
 
     @cached_property
     def total_power_w(self) -> Array:
@@ -47,8 +50,26 @@ class Recording:
         return totals_w
 
     @cached_property
+    def site_powers_w(self) -> Array:
+        """Indexed by time in SITE_POWER_PERIOD_S and site."""
+        powers_w = np.zeros(
+            (round(self.plan.end_s / SITE_POWER_PERIOD_S), self.plan.site_count)
+        )
+        for event in self.get_events("batteries"):
+            end = round(event["time_s"] / SITE_POWER_PERIOD_S) + 1
+            if event["time_s"] > 0:
+                powers_w[end - len(event["powers_w"]) : end, event["site_ids"]] = event[
+                    "powers_w"
+                ]
+        return powers_w
+
+    def get_site_powers(self, start_s: float, end_s: float) -> Array:
+        start, end = (round(t / SITE_POWER_PERIOD_S) for t in (start_s, end_s))
+        return self.site_powers_w[start:end]
+
+    @cached_property
     def states(self) -> Array:
-        """Indexed by time in STATE_PERIOD_S, site and quantity."""
+        """Indexed by time in STATE_PERIOD_S, site and quantity. The energy includes the approved adjustments."""
         states = np.full(
             (round(self.plan.end_s / STATE_PERIOD_S), self.plan.site_count, 4), np.nan
         )
@@ -57,6 +78,9 @@ class Recording:
                 states[
                     : round(event["time_s"] / STATE_PERIOD_S) + 1, event["site_ids"]
                 ] = event["states"]
+        for adjustment in self.plan.timeline.adjustments:
+            first = round(adjustment.time_s / STATE_PERIOD_S)
+            states[first:, adjustment.site_id, DISCHARGED] += adjustment.discharged_wh
         return states
 
     def get_states(self, time_s: float) -> Array:
@@ -64,6 +88,23 @@ class Recording:
             self.states[
                 max(0, min(len(self.states) - 1, round(time_s / STATE_PERIOD_S)))
             ]
+        )
+
+    @cached_property
+    def stall_times_s(self) -> Array:
+        """The times at which the machine has delayed the battery servers or the router."""
+        events = [
+            e
+            for e in self.get_events("batteries")
+            if e["max_lateness_s"] > LATENESS_THRESHOLD_S
+        ]
+        return np.array([e["time_s"] for e in events + self.get_events("router_stall")])
+
+    def is_stalled(self, start_s: float, end_s: float) -> bool:
+        """P1 counts stalled sites as lost. An event can be STATE_PERIOD_S late, and a stall's effect lasts up to 1 s."""
+        times_s = self.stall_times_s
+        return bool(
+            ((times_s >= start_s - 1) & (times_s <= end_s + STATE_PERIOD_S)).any()
         )
 
     @cached_property
@@ -79,7 +120,7 @@ class Recording:
             if times_s and start["time_s"] < self.plan.end_s:
                 nodes = [
                     n
-                    for n in [*self.plan.sites, "g0", "g1", "g2"]
+                    for n in self.plan.sites + self.plan.gateways
                     if self.plan.get_host(n) == start["host"]
                 ]
                 # The power failed in the second after the last heartbeat.
@@ -109,7 +150,7 @@ class Recording:
 
     @cached_property
     def fault_edges_s(self) -> list[float]:
-        """The times at which a fault or a retirement starts or ends. A meter reset has no end."""
+        """The times at which a fault or a retirement starts or ends, or an operation cuts the flows. A meter reset has no end."""
         return sorted(
             {
                 time_s
@@ -120,6 +161,11 @@ class Recording:
             }
             | {retirement.start_s for retirement in self.plan.retirements}
             | set(self.removal_times_s.values())
+            | {
+                o.time_s
+                for o in self.plan.timeline.operations
+                if o.command.startswith(("stop", "limit"))
+            }
         )
 
     def list_absent_nodes(self, time_s: float) -> set[str]:
@@ -142,18 +188,19 @@ class Recording:
         return max([time_s, *ends_s]) - time_s
 
     def has_gateway_majority(self, time_s: float) -> bool:
-        return sum(node.startswith("g") for node in self.list_absent_nodes(time_s)) < 2
+        absent = self.list_absent_nodes(time_s) & set(self.plan.gateways)
+        return 2 * len(absent) < len(self.plan.gateways)
 
     @cached_property
     def initial_links(self) -> set[tuple[str, str]]:
         return (
             {(str(a), str(b)) for a, b in self.plan.links}
-            | set(combinations(GATEWAYS, 2))
+            | set(combinations(self.plan.gateways, 2))
             | {
                 (event["site"], peer)
                 for event in self.get_events("neighbors")
                 for peer in event["peers"]
-                if peer in GATEWAYS
+                if peer in self.plan.gateways
             }
         )
 
@@ -161,14 +208,17 @@ class Recording:
         """The absent sites, and those outside the largest component."""
         absent = self.list_absent_nodes(time_s)
         components = {
-            node: {node} for node in self.plan.sites + GATEWAYS if node not in absent
+            node: {node}
+            for node in self.plan.sites + self.plan.gateways
+            if node not in absent
         }
         for a, b in self.initial_links:
             if a in components and b in components and b not in components[a]:
                 merged = components[a] | components[b]
                 components.update(dict.fromkeys(merged, merged))
         largest = max(
-            [set(), *components.values()], key=lambda nodes: len(nodes - set(GATEWAYS))
+            [set(), *components.values()],
+            key=lambda nodes: len(nodes - set(self.plan.gateways)),
         )
         # The product chooses the links of an added site.
         added = self.plan.join_times_s.keys() - absent
@@ -189,8 +239,10 @@ class Recording:
                 and reply["url"].endswith("/v1/setpoints")
                 and "Connection refused" in str(reply["response"])
             }
-            is_unsent = len(refusing_urls) == len(GATEWAYS)
-            if is_unsent and set(GATEWAYS) <= self.list_absent_nodes(event["time_s"]):
+            is_unsent = len(refusing_urls) == len(self.plan.gateways)
+            if is_unsent and set(self.plan.gateways) <= self.list_absent_nodes(
+                event["time_s"]
+            ):
                 continue
             if not commands or commands[-1][1] != event["power_w"]:
                 commands.append((event["time_s"], event["power_w"]))

@@ -1,27 +1,28 @@
 """Sends a plan's setpoints and prices, logs every gateway's status, and closes the period."""
 
+import math
 import random
 import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 
 from event_log import EventLog
 from http_client import HttpClient
 from iec104_client import Iec104Client
-from plan import GATEWAYS, INTERVAL_S, OPERATOR_PAYMENT, SETPOINT_PERIOD_S, Plan
+from plan import INTERVAL_S, OPERATOR_PAYMENT, SETPOINT_PERIOD_S, Plan
 from product import build_command, try_command
+from run_operations import OperationRunner
 
 
 class ControlRoom:
     def __init__(self, plan: Plan, directory: Path, log: EventLog) -> None:
         self.plan, self.directory, self.log = plan, directory, log
         self.client = HttpClient(directory)
-        self.urls = [
-            f"https://{plan.get_http_address(gateway)}" for gateway in GATEWAYS
-        ]
-        self.pool = ThreadPoolExecutor(24)
+        self.urls = [plan.get_url(gateway) for gateway in plan.gateways]
+        self.pool = ThreadPoolExecutor(48)
         self.fleet_directory = directory / "fleet"
 
     @property
@@ -37,7 +38,7 @@ class ControlRoom:
         while self.log.get_time() < self.plan.end_s - 2:
             code, status = self.client.send_request(f"{url}/v1/status")
             if code == 200:
-                self.client.fleet_id = status["fleet_id"]
+                self.client.store_status(status)
                 self.log.write_event("status", **status)
             time.sleep(0.5)
 
@@ -56,10 +57,34 @@ class ControlRoom:
         for body in (superseded, altered, excessive):
             self.post_command("/v1/setpoints", body, "invalid_setpoint_reply")
 
+    def follow_timeline(self, station: Iec104Client) -> None:
+        runner = OperationRunner(
+            self.plan, self.directory, self.log, self.client, station
+        )
+        operations = self.pool.submit(runner.run_operations)
+        for time_s, power_w in self.plan.timeline.commands:
+            self.log.write_event("setpoint", time_s=time_s, power_w=power_w)
+        setpoints = [*self.plan.timeline.setpoints, (self.plan.stop_s, 0)]
+        for (time_s, power_w), (next_s, _) in pairwise(setpoints):
+            for delay_s in range(0, math.ceil(next_s - time_s - 1), 3):
+                self.log.sleep_until(time_s + delay_s)
+                self.log.write_event("setpoint", power_w=power_w)
+                body = self.client.sign_setpoint(power_w, 10_000, uses_ticket=True)
+                self.post_command("/v1/setpoints", body)
+        self.stop_fleet()
+        operations.result()
+
+    def stop_fleet(self) -> None:
+        self.log.sleep_until(self.plan.stop_s)
+        self.log.write_event("setpoint", power_w=0)
+        self.post_command("/v1/stop", self.client.sign_stop())
+
     def send_setpoints(self) -> None:
-        """Alternates between the protocols, and renews each setpoint every 5 s."""
-        self.log.sleep_until(SETPOINT_PERIOD_S - 2)
+        """Without a timeline, it alternates between the protocols, and renews each setpoint every 5 s."""
+        self.log.sleep_until(4.5)
         station = Iec104Client(self.plan.first_port, self.log)
+        if self.plan.has_ideal_inverters:
+            return self.follow_timeline(station)
         for index, (time_s, power_w) in enumerate(self.plan.setpoints):
             self.log.sleep_until(time_s - 0.1)
             superseded = self.client.sign_setpoint(self.plan.rating_w // 2, 30_000)
@@ -80,9 +105,7 @@ class ControlRoom:
                 assert index % 2 == 0, "only an HTTP setpoint has a lifetime of 15 s"
                 self.log.sleep_until(next_s + 10)
                 self.log.write_event("setpoint", power_w=0, is_expiry=True)
-        self.log.sleep_until(self.plan.stop_s)
-        self.log.write_event("setpoint", power_w=0)
-        self.post_command("/v1/stop", self.client.sign_stop())
+        self.stop_fleet()
 
     def publish_prices(self) -> None:
         """Changes both prices of the running interval, in its middle."""
@@ -133,7 +156,7 @@ class ControlRoom:
     def administer_fleet(self) -> None:
         self.change_membership()
         for fault in self.plan.faults:
-            if fault.action == "wipe" and set(GATEWAYS) <= set(fault.nodes):
+            if fault.action == "wipe" and set(self.plan.gateways) <= set(fault.nodes):
                 self.log.sleep_until(fault.end_s + 10)
                 self.run_logged_command("fleet", "rebuild-log")
         self.log.sleep_until(self.plan.stop_s + 5)
@@ -158,7 +181,7 @@ class ControlRoom:
 
     def run_plan(self) -> None:
         self.log.write_event("origin", unix_s=self.log.origin_unix_s)
-        self.log.sleep_until(3)
+        self.log.sleep_until(2)
         command = build_command(
             "iec104",
             f"--listen=127.0.0.1:{self.plan.first_port}",

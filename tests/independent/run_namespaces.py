@@ -1,4 +1,4 @@
-"""Records a prepared run on one machine. Each host has its own namespaces and ext4 image. Needs root."""
+"""Records a prepared run on one machine. Each host has its own namespaces, and an ext4 image if the run has power losses. Needs root."""
 
 import argparse
 import json
@@ -12,25 +12,28 @@ from dataclasses import dataclass
 from pathlib import Path
 from threading import Thread
 
-from network import Namespace, create_namespace, route_packets
+from event_log import EventLog
+from network import (
+    INFRASTRUCTURE_NICENESS,
+    MOBILE_LINKS,
+    REFERENCE_LINKS,
+    Namespace,
+    connect_directly,
+    create_namespace,
+    route_packets,
+)
 from plan import INTERVAL_S, Plan
+from timeline import PowerLoss
 
 # The arguments are the image, its mount point and the command.
 BOOT_SCRIPT = """
 mount -t tmpfs tmpfs /dev/shm
 cat /proc/sys/kernel/random/uuid > /dev/shm/boot_id
 mount --bind /dev/shm/boot_id /proc/sys/kernel/random/boot_id
-mount -o loop,noinit_itable "$1" "$2"
+if [ -e "$1" ]; then mount -o loop,noinit_itable "$1" "$2"; fi
 shift 2
 exec "$@"
 """
-
-
-@dataclass(frozen=True)
-class PowerLoss:
-    start_s: float
-    end_s: float
-    host_indexes: list[int]
 
 
 def parse_power_loss(text: str) -> PowerLoss:
@@ -75,9 +78,10 @@ class NamespaceRun:
     def run_host(self, index: int) -> int:
         """Returns the exit code of the host's last boot."""
         image_path = self.directory / f"host-{index}.ext4"
-        subprocess.run(
-            ["mkfs.ext4", "-q", image_path, "512M"], check=True, capture_output=True
-        )
+        if self.power_losses:
+            subprocess.run(
+                ["mkfs.ext4", "-q", image_path, "512M"], check=True, capture_output=True
+            )
         prefix = ["unshare", "--mount", "sh", "-ec", BOOT_SCRIPT, "boot"]
         prefix += [str(image_path), str(self.directory / "data")]
         address, option = self.plan.host_addresses[index], f"--host-index={index}"
@@ -108,15 +112,29 @@ def main() -> None:
         address: create_namespace(address)
         for address in (plan.control_address, *plan.host_addresses)
     }
-    Thread(
-        target=route_packets, args=(namespaces, plan.control_address), daemon=True
-    ).start()
+    for address in plan.host_addresses:
+        connect_directly(namespaces, plan.control_address, address)
     # The processes get at least 5 s to start.
     origin_unix_s = ((time.time() + 5) // INTERVAL_S + 1) * INTERVAL_S
+    log = EventLog(args.directory / "output" / "router.jsonl", origin_unix_s)
+    links = REFERENCE_LINKS if plan.has_ideal_inverters else MOBILE_LINKS
+    Thread(
+        target=route_packets,
+        args=(namespaces, links, log),
+        daemon=True,
+    ).start()
     run = NamespaceRun(
-        plan, args.directory, origin_unix_s, namespaces, args.power_losses
+        plan,
+        args.directory,
+        origin_unix_s,
+        namespaces,
+        args.power_losses + plan.timeline.power_losses,
     )
-    control = run.start_step(plan.control_address, [], "control")
+    control = run.start_step(
+        plan.control_address,
+        ["nice", f"--adjustment={INFRASTRUCTURE_NICENESS}"],
+        "control",
+    )
     with ThreadPoolExecutor(len(plan.host_addresses)) as pool:
         exit_codes = list(pool.map(run.run_host, range(len(plan.host_addresses))))
     sys.exit(any([control.wait(), *exit_codes]))

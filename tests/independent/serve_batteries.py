@@ -8,11 +8,12 @@ from ctypes import Array, c_double
 from multiprocessing import RawArray, get_context
 from pathlib import Path
 
-from battery import STEP_S, Battery, GridMeter, draw_parameters
+from battery import STEP_S, Battery, GridMeter
 from event_log import EventLog
 from plan import GRID_METER_UNIT_ID, Plan
 
 STEPS_PER_EVENT = 50
+STEPS_PER_SITE_POWER = 5
 
 
 async def serve_batteries(
@@ -24,7 +25,7 @@ async def serve_batteries(
 ) -> None:
     site_ids = [id for id in range(plan.site_count) if plan.get_shard(id) == shard]
     batteries = {
-        plan.get_unit_id(id): Battery(draw_parameters(id), random.Random(id))
+        plan.get_unit_id(id): Battery(plan.parameters[id], random.Random(id))
         for id in site_ids
     }
     devices = {
@@ -52,7 +53,7 @@ async def serve_batteries(
         serve_connection, plan.control_address, plan.get_battery_port(shard)
     )
     first_step = (int(log.get_time() / STEP_S) // STEPS_PER_EVENT + 1) * STEPS_PER_EVENT
-    totals_w, max_lateness_s = [], 0.0
+    totals_w, powers_w, max_lateness_s = [], [], 0.0
     for step in range(first_step + 1, round(end_s / STEP_S)):
         await asyncio.sleep(step * STEP_S - log.get_time())
         max_lateness_s = max(max_lateness_s, log.get_time() - step * STEP_S)
@@ -60,6 +61,8 @@ async def serve_batteries(
             battery.advance_to(step * STEP_S)
         totals_w.append(round(sum(battery.power_w for battery in batteries.values())))
         shard_powers_w[shard] = totals_w[-1]
+        if step % STEPS_PER_SITE_POWER == 0:
+            powers_w.append([round(b.power_w) for b in batteries.values()])
         if step % STEPS_PER_EVENT == 0:
             for fault in plan.device_faults:
                 if (time_s := round(step * STEP_S, 2)) in (fault.start_s, fault.end_s):
@@ -71,6 +74,7 @@ async def serve_batteries(
                 "batteries",
                 time_s=round(step * STEP_S, 2),
                 totals_w=totals_w,
+                powers_w=powers_w,
                 site_ids=site_ids,
                 states=[
                     [
@@ -87,7 +91,7 @@ async def serve_batteries(
                 violation_count=sum(b.violation_count for b in batteries.values()),
                 max_lateness_s=round(max_lateness_s, 3),
             )
-            totals_w, max_lateness_s = [], 0.0
+            totals_w, powers_w, max_lateness_s = [], [], 0.0
     server.close()
 
 

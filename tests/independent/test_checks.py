@@ -4,12 +4,14 @@ from collections.abc import Callable
 
 import pytest
 
+import check_features
 from battery import draw_parameters
 from check_run import CHECKS
 from event_log import Event
-from plan import INTERVAL_S, OPERATOR_PAYMENT, Fault, Plan
+from plan import INTERVAL_S, OPERATOR_PAYMENT, Plan
 from recording import Recording, Row
 from run_host import RECORD_COLUMNS
+from timeline import Fault
 
 PLAN = Plan("steady", 1, 2, "127.0.0.1", ["127.0.0.1"], 13000)
 INTERVALS = range(1, 7)
@@ -38,6 +40,8 @@ def build_idle_recording() -> Recording:
         "is_saved": "true",
         "discharged_wh": "0",
         "charged_wh": "0",
+        "filed_discharged_wh": "0",
+        "filed_charged_wh": "0",
         "money_picos": "0",
     }
     positions = {
@@ -63,6 +67,8 @@ def build_idle_recording() -> Recording:
         "commanded_w": 0,
         "delivered_w": 0,
         "unreachable_capacity_wh": 0,
+        "pending_site_count": 0,
+        "pending_capacity_wh": 0,
         "exclusions": [],
     }
     events: dict[str, list[Event]] = {
@@ -91,6 +97,7 @@ def build_idle_recording() -> Recording:
                 "site_ids": [0, 1],
                 "states": [[0, 0, 50, 0], [0, 0, 50, 0]],
                 "violation_count": 0,
+                "max_lateness_s": 0,
             }
             for index in range(2 * PLAN.end_s)
         ],
@@ -211,7 +218,15 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
 ]
 
 
-@pytest.mark.parametrize("name", CHECKS)
+# test_check_features.py has the others.
+@pytest.mark.parametrize(
+    "name",
+    [
+        name
+        for name, check in CHECKS.items()
+        if check.__module__ != check_features.__name__
+    ],
+)
 def test_check_passes_an_ideal_recording(name: str) -> None:
     assert {is_kept for is_kept, _ in CHECKS[name](build_idle_recording())} == {True}
     assert name in dict(DEFECTS)
