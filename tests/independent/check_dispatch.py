@@ -20,6 +20,8 @@ DEADLINE_S = 10
 BALANCE_DEADLINE_S = 80
 # From a client's `setpoint` event until a gateway has the request.
 SUBMISSION_DELAY_S = 0.5
+# From the first gateway's acceptance of a removal until `fleet retire` exits.
+PUBLICATION_TIME_S = 3
 
 
 def compute_tolerance(
@@ -128,7 +130,11 @@ def check_status(run: Recording) -> Cases:
         time_s = status["time_s"]
         if any(-0.2 <= time_s - change_s <= DEADLINE_S for change_s in changes_s):
             continue
-        if run.compute_audit_time_left_s(time_s):
+        removals_s = run.removal_times_s.values()
+        is_removing = any(
+            0 <= end_s - time_s <= PUBLICATION_TIME_S for end_s in removals_s
+        )
+        if is_removing or run.compute_audit_time_left_s(time_s):
             continue
         prefix = f"{time_s:.1f} s, {status['gateway']}"
         is_expected = run.has_gateway_majority(time_s) and status[
@@ -152,20 +158,20 @@ def check_status(run: Recording) -> Cases:
             disconnected = run.list_disconnected_sites(time_s) & run.list_members(
                 time_s
             )
-            count = status["unreachable_site_count"] - status["pending_site_count"]
+            count = status["unreachable_site_count"]
             yield (
-                len(absent) <= count <= len(disconnected),
+                len(absent)
+                <= count
+                <= len(disconnected) + status["pending_site_count"],
                 f"{prefix}: unreachable_site_count is {count}, and {len(absent)} sites are absent",
             )
             lowest_wh, highest_wh = (
                 sum(run.parameters[int(site)].capacity_wh for site in sites)
                 for sites in (absent, disconnected)
             )
-            capacity_wh = (
-                status["unreachable_capacity_wh"] - status["pending_capacity_wh"]
-            )
+            capacity_wh = status["unreachable_capacity_wh"]
             yield (
-                lowest_wh <= capacity_wh <= highest_wh,
+                lowest_wh <= capacity_wh <= highest_wh + status["pending_capacity_wh"],
                 f"{prefix}: unreachable_capacity_wh is {capacity_wh}, expected {lowest_wh}",
             )
             commands_w = {

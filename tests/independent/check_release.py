@@ -16,7 +16,7 @@ from prepare_fleet import prepare_fleet
 from recording import load_recording
 from verify_exports import verify_exports
 
-FIELD_PROFILES = ("sites", "random", "gateways", "membership")
+FIELD_PROFILES = ("sites", "random", "gateways", "membership", "quiet")
 CORES_PER_RECORDING = 1.5
 HOST_ADDRESSES = [f"192.0.2.{number}" for number in range(1, 7)]
 CONTROL_ADDRESS = "192.0.2.100"

@@ -112,7 +112,14 @@ class TimelineBuilder:
 
 def build_takeover(builder: TimelineBuilder) -> None:
     builder.add_setpoints(0.25, (2, 4))
-    builder.add_random_faults(range(40, DURATION_S - 15, 16), 0.15)
+    builder.add_random_faults(range(30, 190, 16), 0.15)
+    # A pause of 1 s ends while the others replace the initiator, which can be any gateway.
+    for time_s, gateway in zip(
+        range(200, DURATION_S - 10, 12), 2 * builder.gateways, strict=True
+    ):
+        builder.add_fault(
+            "pause", [gateway, *builder.draw_sites(0.12)], time_s, time_s + 1
+        )
 
 
 def build_orders(builder: TimelineBuilder) -> None:
@@ -217,7 +224,8 @@ def build_baseline(builder: TimelineBuilder) -> None:
     commands |= {50 - STEP_LEAD_S: steps[50], 50: steps[50] + offset_w}
     commands |= {80 - STEP_LEAD_S: steps[80] + offset_w, 80: steps[80]}
     commands |= {95: override_w, 110 - STEP_LEAD_S: override_w, 110: steps[110]}
-    commands |= {155: 0, 170 - STEP_LEAD_S: 0, 170: steps[170]}
+    # A resumed baseline starts within about 2 s.
+    commands |= {155: 0, 170 - STEP_LEAD_S: 0, 171.5: steps[170]}
     commands |= {183: 0, 185 - STEP_LEAD_S: 0, 200 - STEP_LEAD_S: 0, 201: steps[200]}
     commands |= {230 - STEP_LEAD_S: 0, 240 - STEP_LEAD_S: -max_w}
     timeline.commands = sorted(commands.items())
@@ -243,13 +251,13 @@ def build_cap(builder: TimelineBuilder) -> None:
 
 
 def build_zones(builder: TimelineBuilder) -> None:
-    """Three zones, one of them nested, whose limits are below their shares of the command."""
+    """Two zones within a third, whose limits are below their shares of the command."""
     builder.add_setpoints(0.15, (12, 14))
     count = len(builder.sites)
     zones = {
-        "north": (range(count * 2 // 5), "fleet", 0.1),
-        "feeder": (range(count // 8), "north", 0.03),
-        "south": (range(count * 2 // 5, count * 3 // 5), "fleet", 0.12),
+        "region": (range(count * 3 // 5), "fleet", 0.085),
+        "north": (range(count * 2 // 5), "region", 0.1),
+        "south": (range(count * 2 // 5, count * 3 // 5), "region", 0.12),
     }
 
     def create_limit(zone: str, time_s: int, end_s: int, fraction: float) -> Limit:

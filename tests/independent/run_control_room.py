@@ -155,10 +155,12 @@ class ControlRoom:
 
     def administer_fleet(self) -> None:
         self.change_membership()
+        is_rebuilt = False
         for fault in self.plan.faults:
             if fault.action == "wipe" and set(self.plan.gateways) <= set(fault.nodes):
                 self.log.sleep_until(fault.end_s + 10)
                 self.run_logged_command("fleet", "rebuild-log")
+                is_rebuilt = True
         self.log.sleep_until(self.plan.stop_s + 5)
         self.run_logged_command("fleet", "end-period")
         self.log.sleep_until(self.plan.end_s - 8)
@@ -170,7 +172,16 @@ class ControlRoom:
         shutil.copy(self.fleet_directory / "fleet.manifest", self.log.path.parent)
         month = time.strftime("--month=%Y-%m", time.gmtime())
         periods = range(self.plan.period_count)
-        for options in ([], *(["--final", f"--period={period}"] for period in periods)):
+        # A rebuilt log cannot prove that it has the last receipt of a member that has not returned.
+        accepted = [
+            f"--accept={r.site}"
+            for r in self.plan.retirements
+            if r.is_forced and is_rebuilt
+        ]
+        for options in (
+            [],
+            *(["--final", f"--period={period}", *accepted] for period in periods),
+        ):
             self.run_logged_command(
                 "ledger",
                 "close",
