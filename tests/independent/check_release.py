@@ -128,9 +128,7 @@ def report_promises(results: dict[str, Results]) -> bool:
 def parse_arguments() -> argparse.Namespace:
     profiles = [*FEATURE_PROFILES, *FIELD_PROFILES]
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "binary", type=Path, help="nexbridge, with nexbridged beside it"
-    )
+    parser.add_argument("binary", type=Path, help="a release build of nexbridge")
     parser.add_argument("seed", type=int)
     parser.add_argument("--profiles", nargs="+", choices=profiles, default=profiles)
     parser.add_argument("--sites", type=int, default=40)
