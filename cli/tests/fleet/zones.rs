@@ -1,6 +1,6 @@
 //! `nexbridge fleet zone`, `limit ZONE` and `status --zones`.
 
-use crate::harness::{TestFleet, assert_contains};
+use crate::harness::{TestFleet, assert_contains, wait_until};
 use nexbridge_api::zone::ZoneList;
 use nexbridge_api::{LimitState, Status};
 use std::fs;
@@ -32,13 +32,15 @@ fn zones_are_defined_limited_and_removed_on_a_running_fleet() {
                 .fetch_json("status --zones --json")
                 .is_some_and(is_measured)
     });
+    // Each command asks the gateway with the newest figures, and the others get a zone's first power an epoch later.
+    let mut table = String::new();
+    wait_until("the table shows that the limit binds", || {
+        table = fleet.run("status --zones");
+        table.contains("BINDING")
+    });
     assert_contains(
-        &fleet.run("status --zones"),
-        &[
-            "BINDING",
-            "  feeder  3      private",
-            "HOLD BACK THE COMMAND",
-        ],
+        &table,
+        &["  feeder  3      private", "HOLD BACK THE COMMAND"],
     );
     assert_contains(
         &fleet.run("limit North --export 1MW --import 0W"),

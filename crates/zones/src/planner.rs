@@ -130,6 +130,11 @@ impl PlannerHandle {
         self.lock_planner().is_restricted
     }
 
+    /// Whether the zone `id` still hides its sites. A revision or a census may follow the epoch that has summed it.
+    pub fn is_reported(&self, id: ZoneId) -> bool {
+        self.lock_planner().reported_ids.binary_search(&id).is_ok()
+    }
+
     pub fn has_zone(&self, limit: &Limit) -> bool {
         self.lock_planner()
             .layout

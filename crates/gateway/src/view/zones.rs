@@ -36,7 +36,8 @@ impl ZoneView {
         self.is_balancing_limited = sums.restricted_site_count > 0 || !report.holds_command;
         let Some(powers) = sums.powers else { return };
         for (id, power) in epoch.query.zone_ids.into_iter().zip(powers) {
-            if let Some(id) = id.filter(|_| report.holds_command) {
+            if let Some(id) = id.filter(|id| report.holds_command && self.planner.is_reported(*id))
+            {
                 let sample = (power, now - report.age);
                 let newest = self.powers.entry(id).or_insert(sample);
                 *newest = std::cmp::max_by_key(*newest, sample, |(_, time)| *time);
