@@ -115,6 +115,8 @@ define_lanes! {
     pub(crate) SYNCED_COUNT_LANE;
     /// The bits of such gateways.
     pub(crate) SYNCED_GATEWAY_LANE;
+    /// Counts the sites that have known it recently.
+    pub(crate) RECENT_COUNT_LANE;
     /// Counts the sites whose batteries are idle, or that have no zone.
     pub(crate) IDLE_COUNT_LANE;
     end = SUSPENDED_LANES_END

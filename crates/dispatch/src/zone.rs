@@ -7,7 +7,7 @@ use crate::circulation::{compute_gain_reserve, compute_stoppable_power};
 use crate::device::Device;
 use crate::limits::PowerRange;
 use crate::offer::*;
-use nexbridge_types::zone::{MAX_STOP_TIME, ZoneGrant, ZoneId, ZoneQuery, ZoneSums};
+use nexbridge_types::zone::{MAX_STOP_TIME, MAX_SYNC_AGE, ZoneGrant, ZoneId, ZoneQuery, ZoneSums};
 use nexbridge_types::{GatewaySet, Instant, Power};
 use std::collections::VecDeque;
 
@@ -27,8 +27,8 @@ pub struct ZoneLimiter {
     required_version: u64,
     /// Whether the newest announcement of a gateway majority permits no envelope.
     is_suspended: bool,
-    /// Whether this process has had a plan that a gateway majority has permitted.
-    is_synced: bool,
+    /// When a gateway majority last permitted a plan that this process had.
+    synced_at: Option<Instant>,
 }
 
 impl ZoneLimiter {
@@ -43,7 +43,7 @@ impl ZoneLimiter {
             grants: VecDeque::from([grant]),
             required_version: 0,
             is_suspended: false,
-            is_synced: false,
+            synced_at: None,
         }
     }
 
@@ -55,11 +55,12 @@ impl ZoneLimiter {
     }
 
     /// Takes each announcement that gives a lease with the gateway majority.
-    pub fn handle_query(&mut self, query: &ZoneQuery) {
+    pub fn handle_query(&mut self, announced_at: Instant, query: &ZoneQuery) {
         self.required_version = self.required_version.max(query.required_version);
         self.is_suspended = query.is_suspended;
-        self.is_synced |=
-            !query.is_suspended && self.get_newest_grant().version >= self.required_version;
+        if !query.is_suspended && self.get_newest_grant().version >= self.required_version {
+            self.synced_at = self.synced_at.max(Some(announced_at));
+        }
         self.remove_void_grants();
     }
 
@@ -120,7 +121,11 @@ impl ZoneLimiter {
             offer.lanes[lane] = i32::from(is_member) * offer.lanes[METERED_POWER_LANE];
         }
         if query.is_suspended {
-            offer.lanes[SYNCED_COUNT_LANE] = self.is_synced.into();
+            offer.lanes[SYNCED_COUNT_LANE] = self.synced_at.is_some().into();
+            offer.lanes[RECENT_COUNT_LANE] = (self
+                .synced_at
+                .is_some_and(|time| now <= time + MAX_SYNC_AGE))
+            .into();
             let has_zone = self.get_newest_grant().envelope.is_some();
             offer.lanes[IDLE_COUNT_LANE] = (!has_zone || device.is_idle(now)).into();
         }
@@ -156,6 +161,7 @@ impl FleetTotals {
             powers: (self.lanes[ZONE_POWER_LANES[0]] != WITHHELD_LANE_VALUE)
                 .then(|| ZONE_POWER_LANES.map(|lane| Power(self.unit.decode(self.lanes[lane])))),
             synced_site_count: self.lanes[SYNCED_COUNT_LANE].max(0) as u32,
+            recent_site_count: self.lanes[RECENT_COUNT_LANE].max(0) as u32,
             idle_site_count: self.lanes[IDLE_COUNT_LANE].max(0) as u32,
             synced_gateways: GatewaySet(self.lanes[SYNCED_GATEWAY_LANE] as u16),
             restricted_site_count: self.lanes[RESTRICTED_COUNT_LANE].max(0) as u32,

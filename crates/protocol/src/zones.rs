@@ -86,11 +86,11 @@ impl Command {
     }
 
     /// Takes each announcement that gives or extends a lease with the gateway majority.
-    pub fn handle_zone_query(&mut self, query: Option<&ZoneQuery>) {
+    pub fn handle_zone_query(&mut self, announced_at: Instant, query: Option<&ZoneQuery>) {
         match (query, &mut self.controller) {
             // A site whose manifest lacks the zones gets no grant, and so stops once a plan is required.
             (Some(query), _) => (self.enable_zone_limiter(true).into_iter())
-                .for_each(|limiter| limiter.handle_query(query)),
+                .for_each(|limiter| limiter.handle_query(announced_at, query)),
             (None, Some(controller)) if !self.has_zones => controller.set_zone_limiter(None),
             (None, _) => {}
         }

@@ -15,6 +15,9 @@ pub const MAX_ZONE_COUNT: usize = 10_000;
 pub const MAX_ZONE_DEPTH: usize = 32;
 /// A site uses only as much of its envelope as its revert timer and its ramp give up this long after its last write.
 pub const MAX_STOP_TIME: Duration = Duration::from_secs(40);
+/// No envelope passes to other sites this soon after a node has had a plan in force that does not exclude its site. A
+/// plan reaches that node within the spread time, and the others then wait for a lease, a margin and the stop time.
+pub const MAX_SYNC_AGE: Duration = Duration::from_secs(5);
 /// The zones whose powers one epoch sums.
 pub const QUERIED_ZONE_COUNT: usize = 5;
 const MAX_NAME_LENGTH: usize = 48;
@@ -253,6 +256,8 @@ pub struct ZoneSums {
     /// Only for a query that `is_suspended`: the nodes whose processes have known the plan in force at some time.
     pub synced_site_count: u32,
     pub synced_gateways: GatewaySet,
+    /// Only for such a query: the sites that have known it at most [`MAX_SYNC_AGE`] ago.
+    pub recent_site_count: u32,
     /// Only for such a query: the sites whose batteries are idle, or that have no zone.
     pub idle_site_count: u32,
     /// The unbalanced sites whose envelope toward the mean is below their rating.

@@ -305,7 +305,7 @@ impl Planner {
         let (report, _) = self.round.filter(|_| has_new_round)?;
         let parameters = &self.manifest.as_ref()?.parameters;
         let has_most_sites = report.site_count > parameters.site_count / 2;
-        let mut knows_all_envelopes = rules_out_unknown_envelopes(&report, parameters);
+        let mut knows_all_envelopes = self.rules_out_unknown_envelopes(&report, parameters);
         if !parameters.has_zones {
             (self.has_gap, self.may_permit_void_plan) = (false, false);
             (self.schedule.valid_until, self.schedule.is_synced) = (now + MAX_ROUND_GAP, true);
@@ -361,6 +361,26 @@ impl Planner {
             Arc::default()
         };
         Some((self.schedule.clone(), plan))
+    }
+
+    /// Whether the round of `report` has brought a plan that excludes every site whose envelope has passed to the others,
+    /// or shows that no battery uses any envelope.
+    ///
+    /// Raised envelopes are in use only under rounds with most sites and most gateways. No node stores a plan, so only
+    /// those count toward an intersecting majority that have learned the plan in force since their restart. One site
+    /// suffices if it has had that plan recently.
+    fn rules_out_unknown_envelopes(
+        &self,
+        report: &RoundReport,
+        parameters: &FleetParameters,
+    ) -> bool {
+        let is_suspended = report.zones.is_some_and(|epoch| epoch.query.is_suspended);
+        (report.zone_sums.filter(|_| is_suspended)).is_some_and(|sums| {
+            let has_synced_nodes = sums.synced_site_count > parameters.site_count / 2
+                || sums.synced_gateways.is_majority_of(parameters.gateways)
+                || sums.recent_site_count > 0;
+            has_synced_nodes && self.plan.is_some() || sums.idle_site_count >= parameters.site_count
+        })
     }
 
     fn require_version(&mut self, version: u64) {
@@ -559,19 +579,6 @@ impl Planner {
             sites.any(|(site, claim)| claim.granted[direction] < site.ratings[direction])
         });
     }
-}
-
-/// Whether a node in the round of `report` has the newest plan that has raised an envelope, or no battery uses any.
-///
-/// Such a plan is in use only under rounds with most sites and most gateways. No node stores it, so only those count
-/// toward an intersecting majority that have learned the plan in force since their restart.
-fn rules_out_unknown_envelopes(report: &RoundReport, parameters: &FleetParameters) -> bool {
-    let is_suspended = report.zones.is_some_and(|epoch| epoch.query.is_suspended);
-    (report.zone_sums.filter(|_| is_suspended)).is_some_and(|sums| {
-        sums.synced_site_count > parameters.site_count / 2
-            || sums.synced_gateways.is_majority_of(parameters.gateways)
-            || sums.idle_site_count >= parameters.site_count
-    })
 }
 
 fn compute_spread_time(report: &RoundReport) -> Duration {

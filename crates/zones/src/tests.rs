@@ -244,6 +244,7 @@ impl Pair {
                 powers: None,
                 synced_site_count: 0,
                 synced_gateways: GatewaySet::default(),
+                recent_site_count: 0,
                 idle_site_count: self.site_count,
                 restricted_site_count: 0,
             }),

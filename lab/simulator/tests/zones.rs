@@ -308,11 +308,11 @@ fn majority_that_moves_to_the_excluded_sites_waits_for_the_slow_inverters_of_the
 /// The envelopes of sites 5 to 8, which `absence` takes out, pass to the others. At 50 s they return, while
 /// `gateway_action` restarts all gateways. The other sites restart too, but the six whose inverters need 20 s to stop
 /// only at `slow_return_s`.
-fn assert_limit_through_blackout(
+fn build_blackout_scenario(
     absence: FaultAction,
     gateway_action: FaultAction,
     slow_return_s: f64,
-) {
+) -> Scenario {
     let mut scenario = build_scenario(110.0, 30e6);
     scenario.inverters = vec![Inverter::IDEAL; 30];
     for inverter in &mut scenario.inverters[9..15] {
@@ -328,6 +328,11 @@ fn assert_limit_through_blackout(
             50.0..50.5,
         ),
     ];
+    scenario
+}
+
+#[track_caller]
+fn assert_limit_through_blackout(scenario: Scenario) {
     let traces = start_simulation(&scenario).finish().traces;
     assert_zone_power(&traces, NORTH, 48.0..50.0, 5.5e6..NORTH_LIMIT_W);
     assert_zone_power(&traces, NORTH, 50.0..110.0, -1e5..NORTH_LIMIT_W);
@@ -336,17 +341,20 @@ fn assert_limit_through_blackout(
 
 #[test]
 fn limit_holds_through_a_blackout_in_which_the_gateways_lose_their_disks() {
-    assert_limit_through_blackout(FaultAction::Kill, FaultAction::Wipe, 200.0);
+    let scenario = build_blackout_scenario(FaultAction::Kill, FaultAction::Wipe, 200.0);
+    assert_limit_through_blackout(scenario);
 }
 
 #[test]
 fn limit_holds_through_a_blackout_after_which_only_cut_off_sites_have_a_plan() {
-    assert_limit_through_blackout(FaultAction::Partition, FaultAction::Kill, 200.0);
+    let scenario = build_blackout_scenario(FaultAction::Partition, FaultAction::Kill, 200.0);
+    assert_limit_through_blackout(scenario);
 }
 
 #[test]
 fn limit_holds_through_a_blackout_after_which_all_sites_return() {
-    assert_limit_through_blackout(FaultAction::Kill, FaultAction::Kill, 50.5);
+    let scenario = build_blackout_scenario(FaultAction::Kill, FaultAction::Kill, 50.5);
+    assert_limit_through_blackout(scenario);
 }
 
 #[test]
@@ -377,6 +385,18 @@ fn no_result_has_the_power_of_the_site_that_outlasts_the_rest_of_its_zone() {
             lowest_w > Some(3_000_000),
             "a kill at {kill_time_s} s gives {lowest_w:?} W"
         );
+    }
+}
+
+/// Site 29 outlasts the restart with the plan that has raised the envelopes.
+#[test]
+fn one_site_with_a_recent_plan_resumes_the_fleet_within_the_limit() {
+    let mut scenario = build_blackout_scenario(FaultAction::Kill, FaultAction::Wipe, 200.0);
+    scenario.faults[3].nodes.retain(|id| *id != NodeId(29));
+    let traces = start_simulation(&scenario).finish().traces;
+    assert_zone_power(&traces, NORTH, 50.0..110.0, -1e5..NORTH_LIMIT_W);
+    for row in (traces.power.iter()).filter(|row| row.time_s >= 58.0) {
+        assert!(row.total_power_w > 15e6, "{row:?}");
     }
 }
 

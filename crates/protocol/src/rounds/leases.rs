@@ -45,7 +45,7 @@ impl Rounds {
             && id.rank.is_gateway_term()
             && holds_lease_of_term(context, result_id.rank)
         {
-            (context.command).handle_zone_query(statement.zones.as_ref());
+            (context.command).handle_zone_query(announced_at, statement.zones.as_ref());
             (context.command).extend_lease(context.now, announced_at + end.into());
         }
         let Some((result_id, announced)) =
@@ -92,7 +92,7 @@ impl Rounds {
             },
         };
         if pending.lease.holds_command {
-            (context.command).handle_zone_query(statement.zones.as_ref());
+            (context.command).handle_zone_query(announced_at, statement.zones.as_ref());
         }
         self.close_gap(context, id, &mut pending);
         self.apply_unproven_takeover(context);
