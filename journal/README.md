@@ -153,4 +153,5 @@ leaves out. [bugs/](bugs) has one file per bug, with its cause and its test.
 - [Review of the zones](zones-review.md)
 - [Independent check of the promises](independent-check.md)
 - [Outside check of release 0.4.0](outside-check-0.4.0.md)
+- [The regression scripts on release 0.4.0](regression-run-0.4.0.md)
 - [Four commits weakened tests](weakened-tests-restored.md)
