@@ -108,9 +108,9 @@ stores it in `baseline.bin`, and sends it to its neighbors when it changes and i
 | Which order? | The announcement names the lowest valid rank, from 1 s after the initiator has got that order. A site with an older one goes on only while that has the announced power. Otherwise it leaves service |
 | Who decides the recovery? | The initiator, which signs the present and the next value in every announcement. A site limits both to its order's `--max` |
 | What suspends it? | The order names the newest release that its signer has seen. A stop, or any later release, suspends it |
-| What if its key is removed? | Nodes drop it. The gateways store and exchange the highest rank that any of them has admitted, so no earlier order runs again while a gateway of the majority has its disk |
+| What if its key is removed? | Nodes drop it. The gateways store and exchange the highest rank that any of them has admitted, and so do the entry sites. No earlier order runs again while a gateway of the majority, or most of its sites, have their disks |
 
 All sites start each step 0.25 s before its time, so that fast inverters have finished by then. Status and the history show it from that instant.
 A step that is less than about 2 s ahead when it is imported takes effect as the order arrives.
 
-Of two concurrent changes at most one takes effect. A change needs the links between the gateways of the majority, whereas a stop does not. `fleet set-time` moves the schedule with the fleet time. A new charge target sets the recovery to 0 W until its next value, and the recovery rests while the stored energy is within half a step of the target.
+Of two concurrent changes at most one takes effect. A change needs the links between the gateways of the majority, whereas a stop does not. `fleet set-time` moves the schedule with the fleet time. A new charge target sets the recovery to 0 W until its next value, and a plain hold that has lapsed takes over from offsets again, unless a hand-back, a stop or another plain setpoint has come between. An end's time of day before the start means the next day if a neighboring period adjoins it, or if it is 24:00, or 00:00 after a start at 00:00 or from noon on.

@@ -67,7 +67,7 @@ would show.
 - A starting site offers no power until it has the manifest revision of the first gateway announcement that it hears. A gateway announces only published revisions.
 - A process that was paused for over a second discards the announcements and setpoints that were queued meanwhile. It finishes its open epochs, and follows the renewals of a result that counts it.
 
-The newest command of any client wins, and ends every other hold. Commands are ordered by the [mesh time](../docs/protocol.md#time) at
+The newest command of any client wins, and ends every other hold, except that an offset ends no plain one. Commands are ordered by the [mesh time](../docs/protocol.md#time) at
 which they were given, whatever any wall clock says; of two that are given within 0.2 s, either may
 win. A line that waited in the pipe of a paused client counts from the start of the pause. A refused command
 leaves the previous one in force. After a blackout of all machines, the newest hold goes on, and a line that no gateway had taken is refused.

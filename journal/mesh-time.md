@@ -109,6 +109,8 @@ Of two times, the later one wins. A node that is ahead without a gateway decline
 and at least two, have offered them for 10 s. The newest hold goes on in a new era, once a gateway majority has returned with its data directories. Any other command
 that was given before that era is refused, because nothing shows whether it is the newest.
 
+While a gateway is absent, entry sites store the highest rank in `commands.json`. After a blackout, a hold waits while a site has a higher rank than the gateways.
+
 A client reads the mesh time from a gateway's *ticket*, and adds what its monotonic clock has measured. Gateways refuse a rank that is over 0.3 s ahead.
 A setpoint may instead be signed in fleet time. The gateway that accepts it then converts it, and signs the result.
 

@@ -179,7 +179,7 @@ service until they have a lease.
 | `--observer` | Experiment | Control, which the estimators must break |
 |---|---|---|
 | `link` | 84 [simulated](../docs/simulator.md) fleets of 8 to 16 sites at 20 to 80%, with restarts and link resets. Estimators read sizes and times, a gather's reports, the shares of the mean or of `diffuse`, and settlement's clearings. They are fitted on other fleets than they are scored on | The observers are handed what the masks hide |
-| `member` | Sites 5 to 30 points from the mean join 1,000 balanced ones for 16 s, one at a time, and then crash | The held power that the leases state is made proportional to the distance, and the status's stored energy has the distance that the site hides. With `--cap`, the demand has the energy that the site hides |
+| `member` | Sites 5 to 30 points from the mean join 1,000 balanced ones for 16 s, one at a time, and then crash | The held power that the leases state is made proportional to the distance, and the status has the batteries' true stored energy. With `--cap`, the demand has the energy that the site hides |
 | `zones` | Fleets with 68 zones of 15 sites balance for 70 s | A sum of a zone's stored energy, and zones of one site |
 | `hostile` | A neighbor starts epochs that only its target admits, with and without a gateway | The link is the target's last |
 

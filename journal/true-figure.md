@@ -77,7 +77,7 @@ barrier, which is why `scenario workload` gives each thread its own seed where i
 | Rule | Details |
 |---|---|
 | `power_tolerance` | Neither a repeated setpoint nor a later fault extends a deadline. A derate also counts as a fault when its limit first binds. Ramp limits need the least time in which any split reaches the sum. The report also gives the verdict without the allowances for a degraded mesh and for balancing field inverters |
-| `no_swing` | A superseded command leaves the range at its successor's deadline. On a mesh that is not degraded, the rule applies under a constant command with working ideal batteries. It skips a stall in `stalls.csv` or `core_stalls.csv`, and five times its duration up to 3 s |
+| `no_swing` | A superseded command leaves the range at its successor's deadline. On a mesh that is not degraded, the rule applies under a constant command with working ideal batteries. For 3 s after a stall in `stalls.csv` or `core_stalls.csv`, neither it nor the delivered power of `truthful_status` is judged, and an excursion that starts then has the deadline of `power_tolerance` from the stall. The rules on a fault's cost ignore `core_stalls.csv` |
 | `lost_share` | Sites count as lost from each start and end of their outage until that event's deadline, and so do those in `stalls.csv`. A site that is killed or paused within an island counts again, without a share of the command. The costs of groups with powers of the same sign add up. Between two rows of `batteries.csv`, a site is taken to step once, at the time that explains its energy. A faulty battery counts with its rating until the deadline of each event, and so do sites whose links lose over 5%. So does every lost site in a thinned trace, which therefore cannot pass |
 | `survivors_follow` | It is judged at the rows of `batteries.csv`. The survivors may leave to the lost sites what those deliver beyond their own share |
 | `no_early_takeover` | The magnitude of the power exceeds the command's by no more than the lost sites explain: by the end of their opposing power, a power beyond their share, a fall of the command, or a balancing ramp that they no longer mirror |
