@@ -36,7 +36,7 @@ My first control added the true distance to the rounded figure, and stayed at 7.
 With it, the audit passes at `139f46c3`: the figure leaves 6.98 points, a crashed site's held power 7.56, and the lowest error of any fifth is 5.31.
 
 The unrounded control was the true distance itself, so it tested only the regression. It is now a figure with the batteries' true stored energy, from which
-the estimator measures its steps as it does from the status.
+the estimator measures its steps as it does from the status. With `--sites 60`, that control falls to 0.02 points, and the real figure leaves 7.39.
 
 ## The recovery among few sites
 

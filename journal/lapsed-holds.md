@@ -25,7 +25,8 @@ Only the chosen options were built.
 
 - The real-process scripts of cases 1 and 4 passed 3 of 3 runs each. Simulated and unit tests replace them.
 - The scenario of `--schedule` seed 54 broke `truthful_status` in 16 of 16 draws before, and in none after.
-- The command campaign passed 400 of 400 fresh seeds (410,000,000 on), with these changes to its checker:
+- Of 80 fresh `--schedule` seeds (430,000,000 on), 2 broke `no_swing` before, and one of those after. 15 broke the bound on a fault's cost both times.
+- The command campaign passed 400 of 400 fresh seeds (410,000,000 on), and on the final code 300 of 300 (420,000,000 on), with these changes to its checker:
 
 | Rule | Change |
 |---|---|
