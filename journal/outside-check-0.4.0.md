@@ -57,9 +57,9 @@ The names in the second column are functions `check_NAME`. Each has a test in wh
 
 | | Finding | In the known issues of that build |
 |---|---|---|
-| 1 | **A short pause of a gateway takes running sites toward 0 W.** In `takeover` 105, the initiator and 5 of 40 sites were paused for 1 s. From 0.45 s after they resumed, all other sites ramped down for 0.7 s: the error reached 55% of the command, against a lost share of about 13%. In `takeover` 102, 16 of 42 survivors went to 0 W, and the fleet was 28% short for 2.3 s. The machine did not stall in either. In `administration` 101, one of four running gateways reported no majority after a stall of the machine, and the whole fleet was at 0 W for 2 s. The cause was not traced | Only as "a fault can cost more" |
+| 1 | **A short pause of a gateway takes running sites toward 0 W.** In `takeover` 105, the initiator and 5 of 40 sites were paused for 1 s. From 0.45 s after they resumed, all other sites ramped down for 0.7 s: the error reached 58% of the command, against a lost share of about 13%. In `takeover` 102, 16 of 42 survivors went to 0 W, and the fleet was 28% short for 2.3 s. The machine did not stall in either. In `administration` 101, one of four running gateways reported no majority after a stall of the machine, and the whole fleet was at 0 W for 2 s. The cause was not traced | Only as "a fault can cost more" |
 | 2 | `random` 103: a ramp-limited inverter needed 13 s to stop after its site was lost. Power settled after 10.3 s, and status omitted up to 360 kW until 13 s after the fault | Yes |
-| 3 | Single rows of status are outside what the meters held, within 4 s of a fault. In `gateways` 103, half of the sites restarted, and status omitted up to 7 running ones, which it did count as unreachable. `baseline` 101 and the runs of seed 107 had errors of 150 to 240 kW on a stalling machine | In part |
+| 3 | Single rows of status are outside what the meters held. In `gateways` 103, half of the sites restarted, and status omitted up to 7 running ones, which it did count as unreachable. `baseline` 101 and the runs of seed 107 had errors of 150 to 240 kW on a stalling machine | In part |
 | 4 | `membership` 104: 3 saves came 34 s after `fleet rebuild-log`, with one site absent | The promises' page has it |
 | 5 | A register that stalls during reversals is billed late by up to 3 s at the rating per direction. One such interval had 21 instead of 394 Wh and no mark, and that site's amount was 0.8% off. In `random` 107, a meter's reset lost 4 Wh, and a kill 1 s after an interval's end moved a further second of energy into it | Metering's limits have them |
 | 6 | `cap` 102: a first cap of 4 MW on flows of 16 MW put the fleet 67% above its command of 2.7 MW for a second | The page on limits says "off", without a size |
@@ -90,7 +90,13 @@ Seeds 101 and 102 had 48 sites and the first version of the network. The numbers
 | 107 | `takeover` | `settling` 2, `status_age` 3. Stalls touched almost half of each run of this seed, and the host took up to 50% of the cores |
 | 107 | `baseline` | `power` 1, by 1 kW during a stall; `status_age` 2 |
 | 107 | `random` | `status` 1, `metered_energy` 4 |
-| 108 | `administration`, on an uncommitted build of 50 minutes later | None |
+| 108 | `administration`, on a development build from between `25d023aa` and `7f67d6ff` | None |
+| 109 | `takeover` and `sites`, on that build | None. Stalls touched half of each run, so this does not show that finding 1 is gone |
+| 120 | `orders`, `quiet` | None |
+| 120 | `membership` | `power` 1, by 2 kW and 1.2 s, and `status` 12, while stalls touched most of the run. `status_command` 28 is a false alarm: the station had refused the setpoint that the check takes to be in force after all gateways were emptied |
+| 1 | `run_upgrade.py`, from release 0.1.0 | None. A first attempt was ended after a minute, because of an error in the HTTP client |
+
+Seed 120 ran from an empty directory, and took 11 minutes with the commissioning. All eleven profiles have not run at once.
 
 ## Changes to the checks
 

@@ -42,7 +42,9 @@ class HttpClient:
         self.mesh_offset_ms = 0
 
     def store_status(self, status: dict[str, Any]) -> None:
-        self.fleet_id, self.gateway_mask = status["fleet_id"], status["gateway_mask"]
+        """The status of release 0.1.0 has neither a mask nor a ticket."""
+        self.fleet_id = status["fleet_id"]
+        self.gateway_mask = status.get("gateway_mask", self.gateway_mask)
         if status["holds_command"] and "ticket" in status:
             monotonic_ms = time.monotonic_ns() // 10**6
             self.mesh_offset_ms = status["ticket"]["mesh_time_ms"] - monotonic_ms
