@@ -1,6 +1,7 @@
 //! P1: summed power, islands and limits.
 
 use super::ramp::{compute_deadline_s, compute_idle_deadline_s};
+use super::stalls::Stalls;
 use super::timing::{Excursion, find_derate_onsets, get_expected_w};
 use super::topology::STOPPED;
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
@@ -11,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// Every excursion ends within 10 s of the setpoint change, fault event or recorded stall that precedes it.
 ///
 /// Neither a later event nor the repetition of a setpoint extends that deadline.
-pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
+pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion], stalls: &Stalls) -> Rule {
     let mut rule = Rule::new(
         "power_tolerance",
         "the run ended before a response or its deadline",
@@ -24,7 +25,7 @@ pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
     } in excursions
     {
         let cause_s =
-            (run.find_recent_stall_s(*start_s)).map_or(*cause_s, |time_s| time_s.max(*cause_s));
+            (stalls.find_recent_event_s(*start_s)).map_or(*cause_s, |time_s| time_s.max(*cause_s));
         let is_open = *end_s >= run.duration_s;
         // The margin covers a setpoint that was submitted slightly later than 10 s before the end.
         let elapsed_s = end_s - cause_s + if is_open { 0.1 } else { -1e-6 };

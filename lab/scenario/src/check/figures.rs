@@ -99,6 +99,10 @@ pub struct Figures {
     pub clearings: Option<ClearingFigures>,
     /// The lengths of the periods in which the runner found a host stalled.
     pub recorded_stall_s: Option<Distribution>,
+    /// The share of the run in which a recorded stall of a host or a core excuses an error of the power.
+    pub stall_excused_percent: Option<f64>,
+    /// The rules that would fail without that excuse.
+    pub stall_excused_rules: Vec<&'static str>,
     pub startup_s: Option<f64>,
     pub site_cpu_percent: Option<Distribution>,
     pub site_pss_mib: Option<Distribution>,
@@ -186,6 +190,14 @@ impl Figures {
             }),
         );
         add_row("Recorded stalls", format(self.recorded_stall_s, "s"));
+        add_row(
+            "Time that stalls excuse",
+            (self.stall_excused_percent).map(|percent| format!("{percent:.0}% of the run")),
+        );
+        add_row(
+            "Rules that need that excuse",
+            Some(self.stall_excused_rules.join(", ")).filter(|names| !names.is_empty()),
+        );
         add_row("Save time", format(self.save_time_s, "s"));
         add_row(
             "Start-up time",

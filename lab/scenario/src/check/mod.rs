@@ -20,6 +20,7 @@ mod response;
 mod run;
 mod samples;
 mod settlement;
+mod stalls;
 mod status;
 mod swing;
 mod throughput;
@@ -41,6 +42,7 @@ pub(crate) use run::Run;
 
 use crate::traces::ResourceRow;
 use crate::{Scenario, Traces};
+use stalls::Stalls;
 
 /// P1: power is within tolerance this long after a setpoint or a fault.
 const DISPATCH_DEADLINE_S: f64 = 10.0;
@@ -57,13 +59,18 @@ pub(crate) fn check_run(run: &Run) -> Report {
     figures.tracking = response::measure_tracking(run, &deviations);
     timing::measure_timing(run, &excursions, &mut figures);
     swing::measure_overshoots(run, &mut figures);
-    let mut tolerance_rule = dispatch::check_tolerance(run, &excursions);
+    let stalls = Stalls::new(run.traces);
+    figures.stall_excused_percent = stalls.compute_excused_percent(run.duration_s);
+    let mut tolerance_rule = stalls.check_rule(&mut figures, |stalls| {
+        dispatch::check_tolerance(run, &excursions, stalls)
+    });
     if let Some(tolerance) = run.tolerance.remove_balancing_floor() {
         let excursions = timing::find_excursions(run, &tolerance);
         figures.strict_tolerance_verdict =
-            Some(dispatch::check_tolerance(run, &excursions).verdict);
+            Some(dispatch::check_tolerance(run, &excursions, &stalls).verdict);
     }
     if run.is_degraded {
+        figures.stall_excused_rules.clear();
         (figures.strict_tolerance_verdict).get_or_insert(tolerance_rule.verdict);
         tolerance_rule = Rule::new(
             "power_tolerance",
@@ -73,16 +80,19 @@ pub(crate) fn check_run(run: &Run) -> Report {
     let mut dispatch_rules = vec![
         tolerance_rule,
         run.check_evidence(),
-        swing::check_swings(run),
+        stalls.check_rule(&mut figures, |stalls| swing::check_swings(run, stalls)),
         dispatch::check_islands(run),
         dispatch::check_limits(run),
         circulation::check_circulation(run, &mut figures),
         zones::check_zones(run, &mut figures),
-        status::check_status(run),
+        stalls.check_rule(&mut figures, |stalls| status::check_status(run, stalls)),
         lies::check_accusations(run),
     ];
     dispatch_rules.extend(fault_cost::check_fault_cost(run, &deviations));
     dispatch_rules.extend(baseline::check_baseline(run, &deviations, &mut figures));
+    let primary_rule_count = 1 + usize::from(run.is_degraded);
+    let mut dispatch_promise = Promise::new("P1", "Dispatch", dispatch_rules, primary_rule_count);
+    stalls::revoke_excused_passes(&mut dispatch_promise, &figures);
     let mut balance_rules = balance::check_balance(run, &mut figures);
     balance_rules.push(run.check_evidence());
     let (settlement_rules, mut restart_rules) = settlement::check_settlement(run, &mut figures);
@@ -95,12 +105,7 @@ pub(crate) fn check_run(run: &Run) -> Report {
         site_count: run.scenario.sites.len(),
         duration_s: run.scenario.settings.duration_s,
         promises: vec![
-            Promise::new(
-                "P1",
-                "Dispatch",
-                dispatch_rules,
-                1 + usize::from(run.is_degraded),
-            ),
+            dispatch_promise,
             Promise::new("P2", "Balance", balance_rules, 1),
             Promise::new("P3", "Settlement", settlement_rules, 1),
             Promise::new("P4", "Restart", restart_rules, 3),

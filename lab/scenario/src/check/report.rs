@@ -12,7 +12,7 @@ const MAX_EXAMPLE_COUNT: usize = 5;
 pub enum Verdict {
     Pass,
     Fail,
-    /// The run contains no case to which the rule applies.
+    /// The run contains no case to which the rule applies, or recorded stalls excuse most of them.
     NotApplicable,
 }
 

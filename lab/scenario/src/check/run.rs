@@ -31,8 +31,6 @@ pub(crate) struct Run<'a> {
     pub changes: Vec<SetpointRow>,
     /// Sorted times of the starts and ends of faults.
     pub(super) fault_times: Vec<f64>,
-    /// The same for the recorded stalls of hosts and cores.
-    stall_times: Vec<f64>,
     /// Sorted times of the starts of lies.
     pub(super) lie_times: Vec<f64>,
     pub snapshots: Vec<Snapshot<'a>>,
@@ -80,10 +78,6 @@ impl<'a> Run<'a> {
             .flat_map(|fault| [fault.time_s, fault.get_end_s()]);
         let mut fault_times: Vec<_> = fault_times.filter(|time_s| *time_s < duration_s).collect();
         fault_times.sort_by(f64::total_cmp);
-        let stalls = traces.stalls.iter().chain(&traces.core_stalls);
-        let mut stall_times =
-            Vec::from_iter(stalls.flat_map(|stall| [stall.time_s, stall.get_end_s()]));
-        stall_times.sort_by(f64::total_cmp);
         let (mut snapshots, mut incomplete_snapshot_times) = (Vec::new(), Vec::new());
         let batteries = slice_by_time(&traces.batteries, 0.0, duration_s, |row| row.time_s);
         for rows in batteries.chunk_by(|left, right| right.time_s - left.time_s < 1e-3) {
@@ -111,7 +105,6 @@ impl<'a> Run<'a> {
             power: slice_by_time(&traces.power, 0.0, duration_s, |row| row.time_s),
             changes: remove_repetitions(&list_commands(scenario, traces), duration_s),
             fault_times,
-            stall_times,
             lie_times,
             expected: ExpectedPower::new(
                 scenario,
@@ -218,16 +211,6 @@ impl<'a> Run<'a> {
             ]
         });
         events.filter(|(time_s, ..)| *time_s < self.duration_s)
-    }
-
-    /// Returns the last start or end of a recorded stall whose effect on the power can last until `time_s`.
-    pub(super) fn find_recent_stall_s(&self, time_s: f64) -> Option<f64> {
-        const MAX_EFFECT_S: f64 = 3.0;
-        slice_by_time(&self.stall_times, time_s - MAX_EFFECT_S, time_s, |time_s| {
-            *time_s
-        })
-        .last()
-        .copied()
     }
 
     /// Whether a fault starts or ends in the interval.

@@ -2,6 +2,7 @@
 
 use super::baseline::is_sum_of_past_layers;
 use super::samples::slice_by_time;
+use super::stalls::Stalls;
 use super::topology::count_visible_sites;
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
 use crate::Site;
@@ -17,7 +18,7 @@ const MEASUREMENT_DURATION_S: f64 = 1.25;
 /// A row's time may precede the gateway's reply by this much.
 const POLL_MARGIN_S: f64 = 0.5;
 
-pub(super) fn check_status(run: &Run) -> Rule {
+pub(super) fn check_status(run: &Run, stalls: &Stalls) -> Rule {
     let mut rule = Rule::new("truthful_status", "no component ever held the command");
     let mut previous_s = 0.0;
     let mut last_exact_s = 0.0;
@@ -29,6 +30,7 @@ pub(super) fn check_status(run: &Run) -> Rule {
         previous_s = row.time_s;
         let outcome = check_row(
             run,
+            stalls,
             row,
             &rows[..index],
             max_rounding_w,
@@ -90,6 +92,7 @@ macro_rules! ensure {
 /// `last_exact_s` is the last time at which the row was complete, or was not required to be.
 fn check_row(
     run: &Run,
+    stalls: &Stalls,
     row: &StatusRow,
     earlier_rows: &[StatusRow],
     max_rounding_w: f64,
@@ -211,7 +214,7 @@ fn check_row(
         );
     }
     // Sites report the power that punctual writes would have caused at the measurement.
-    if (run.find_recent_stall_s(oldest_s + MEASUREMENT_DURATION_S)).is_some() {
+    if (stalls.find_recent_event_s(oldest_s + MEASUREMENT_DURATION_S)).is_some() {
         return Ok(());
     }
     let powers = run

@@ -2,6 +2,7 @@
 
 use super::ramp::compute_deadline_s;
 use super::samples::slice_by_time;
+use super::stalls::Stalls;
 use super::timing::get_expected_w;
 use super::{DISPATCH_DEADLINE_S, Distribution, Figures, Rule, Run};
 use crate::{RevertTimer, Scenario};
@@ -23,7 +24,7 @@ fn compute_swing_deadline_s(scenario: &Scenario) -> f64 {
 
 /// A degraded fleet is always judged. Any other is judged under a constant command with working
 /// ideal batteries, because its deadline covers the rest.
-pub(super) fn check_swings(run: &Run) -> Rule {
+pub(super) fn check_swings(run: &Run, stalls: &Stalls) -> Rule {
     let mut rule = Rule::new("no_swing", "no period had a constant command and no fault");
     let deadlines_s: Vec<_> = (run.changes.iter())
         .map(|change| change.time_s + compute_deadline_s(run, change.time_s))
@@ -33,7 +34,7 @@ pub(super) fn check_swings(run: &Run) -> Rule {
     for sample in run.power {
         let (time_s, power_w) = (sample.time_s, sample.total_power_w);
         if run.has_fault_event(time_s - swing_deadline_s, time_s)
-            || run.find_recent_stall_s(time_s).is_some()
+            || stalls.find_recent_event_s(time_s).is_some()
             || cap_reductions.iter().any(|period| period.contains(&time_s))
             || run.find_lie_deadline_s(time_s).is_some()
             || !run.is_degraded && has_other_transient(run, time_s)

@@ -77,6 +77,54 @@ fn recorded_stall_excuses_only_an_error_that_starts_within_three_seconds_and_mee
 }
 
 #[test]
+fn pass_that_needs_stalls_in_most_of_the_run_is_no_verdict() {
+    use Verdict::{NotApplicable, Pass};
+    let fleet = build_balanced_fleet(&[(0.0, 500)], &[]);
+    let duration_s = fleet.scenario.settings.duration_s;
+    for (stall_period_s, has_error, expected_percent, expected) in [
+        (10.0, true, 31.0, Pass),
+        (5.0, true, 62.0, NotApplicable),
+        (5.0, false, 62.0, Pass),
+    ] {
+        let mut traces = fleet.simulate();
+        let times_s = (0..).map(|index| f64::from(index) * stall_period_s);
+        traces.core_stalls = (times_s.take_while(|time_s| *time_s < duration_s))
+            .map(|time_s| build_fault(FaultAction::Pause, 0..3, time_s, 0.1))
+            .collect();
+        if has_error {
+            change_power(&mut traces, 20.5..21.0, |_| 600e3);
+            let row = (traces.status.iter_mut().find(|row| row.time_s >= 22.0)).unwrap();
+            (row.delivered_w, row.shortfall_w) = (Some(480_000), Some(20_000));
+        }
+        let report = check_promises(&fleet.scenario, &traces);
+        let names = ["power_tolerance", "no_swing", "truthful_status"];
+        for name in names {
+            assert_verdict(&report, name, expected);
+        }
+        let figures = &report.figures;
+        let percent = figures.stall_excused_percent.unwrap();
+        assert!((percent - expected_percent).abs() < 0.1, "{percent}");
+        let expected_names = if has_error { &names[..] } else { &[] };
+        assert_eq!(figures.stall_excused_rules, expected_names);
+    }
+}
+
+#[test]
+fn dispatch_has_no_verdict_if_only_its_status_needs_stalls_in_most_of_the_run() {
+    let fleet = build_balanced_fleet(&[(0.0, 500)], &[]);
+    let mut traces = fleet.simulate();
+    traces.core_stalls = (0..fleet.scenario.settings.duration_s as u32)
+        .map(|time_s| build_fault(FaultAction::Pause, 0..3, time_s.into(), 0.1))
+        .collect();
+    let row = (traces.status.iter_mut().find(|row| row.time_s >= 22.0)).unwrap();
+    (row.delivered_w, row.shortfall_w) = (Some(0), Some(500_000));
+    let report = check_promises(&fleet.scenario, &traces);
+    let expected = "P1 Dispatch    not-applicable: recorded stalls excuse 100% of the run, and all violations of truthful_status;";
+    assert!(report.to_string().starts_with(expected), "{report}");
+    assert!(!report.has_failure(), "{report}");
+}
+
+#[test]
 fn recorded_stall_excuses_only_a_delivered_power_that_was_measured_around_it() {
     let fleet = build_balanced_fleet(&[(0.0, 500)], &[]);
     for (time_s, expected) in [
