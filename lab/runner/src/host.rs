@@ -191,6 +191,7 @@ impl<'a> Host<'a> {
                 NodeChange::Kill => {
                     self.meter.end_period(id);
                     self.paused_ids.remove(&id);
+                    self.processes.send_signal(&id, Signal::KILL);
                     killed_ids.push(id);
                 }
                 NodeChange::Restart(disk) => {
@@ -198,14 +199,23 @@ impl<'a> Host<'a> {
                         .with_context(|| format!("cannot replace the data directory of {id}"))?;
                     restarted_ids.push(id);
                 }
+                NodeChange::StartBatteryFault(action, value) => {
+                    self.set_misbehavior(id, action, value, true)?;
+                }
+                NodeChange::EndBatteryFault(action) => {
+                    self.set_misbehavior(id, action, fault.value, false)?;
+                }
                 _ => {}
             }
         }
+        // This waits for the exits, which a pending disk write can delay. The batteries' faults must not wait for that.
         self.processes.kill(&killed_ids);
         self.spawn_nodes(&restarted_ids)?;
         for (id, change) in changes {
             match change {
-                NodeChange::Kill => {}
+                NodeChange::Kill
+                | NodeChange::StartBatteryFault(..)
+                | NodeChange::EndBatteryFault(_) => {}
                 NodeChange::Restart(_) => self.start_metering(id),
                 NodeChange::Pause => {
                     self.processes.send_signal(&id, Signal::STOP);
@@ -221,12 +231,6 @@ impl<'a> Host<'a> {
                     unreachable!("a run refuses a scenario with lies or adjustments")
                 }
                 NodeChange::SetClockOffset(offset_s) => self.write_clock_offset(id, offset_s)?,
-                NodeChange::StartBatteryFault(action, value) => {
-                    self.set_misbehavior(id, action, value, true)?;
-                }
-                NodeChange::EndBatteryFault(action) => {
-                    self.set_misbehavior(id, action, fault.value, false)?;
-                }
             }
         }
         Ok(())
