@@ -66,7 +66,7 @@ Runs of the tests' scenarios, six to nine at a time on six cores of a contended 
 | Restart and reboot of every node, with unequal levels | 8 of 12, 76 kW | 0 of 12, 9.6 kW |
 | The paced device: largest error from 2 s after its first write | 1 of 16, 1,023 kW | 0 of 32, 998 kW |
 
-The paced device's median of those errors fell from about 400 to 70 kW, against a tolerance of 55 kW. Its later runs shared their cores with 14 other fleets, and three errors above 300 kW are not traced.
+The paced device's median of those errors fell from 513 to 71 kW, against a tolerance of 55 kW. Its later runs shared their cores with 14 other fleets, and three errors above 300 kW are not traced. In three runs the device then timed out once, which the test would not accept.
 It still absorbs the others' balancing near saturation, and holds each setpoint for 1.7 s. On a busy host the drains are slower too: the test of the rolling upgrade took 438 s instead of 280 s.
 
 In one of the repetitions, a battery that was to stop with its site still delivered 0.2 s later. The runner had applied the battery's fault only after the killed process had exited. It now does so first.
