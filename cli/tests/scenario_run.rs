@@ -12,7 +12,7 @@ use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, SystemTime};
-use support::{send_signal, wait_until};
+use support::{send_signal, wait_for_exits, wait_until};
 use tempfile::TempDir;
 
 const SITE_COUNT: usize = 12;
@@ -448,11 +448,10 @@ fn merges_the_parts_of_several_hosts_after_one_restarts() {
     let mut runners = [0, 1, 2, 3, 4].map(start_host);
     let read_unix_time_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
     wait_until("time 3 s", || read_unix_time_s() >= start_unix_s + 3);
+    let process_ids = fixture.find_processes("work/3");
     runners[3].kill().unwrap();
     runners[3].wait().unwrap();
-    wait_until("host 3 is down", || {
-        fixture.find_processes("work/3").is_empty()
-    });
+    wait_for_exits(&process_ids);
     runners[3] = start_host(3);
     for runner in runners {
         expect_exit_code(runner.wait_with_output().unwrap(), 0);

@@ -106,11 +106,16 @@ fn failed_start_names_the_cause_and_leaves_no_process() {
 fn killed_supervisor_leaves_no_process_and_the_fleet_starts_again() {
     let fleet = TestFleet::create(1, "--gateways 1");
     fleet.run("fleet up");
-    send_signal(
-        "KILL",
-        find_supervisor(&fleet.get_directory()).unwrap().unwrap(),
+    let supervisor_id = find_supervisor(&fleet.get_directory()).unwrap().unwrap();
+    let process_ids = Vec::from_iter(
+        fleet
+            .read_process_ids()
+            .into_values()
+            .chain([supervisor_id]),
     );
-    wait_until("all processes have ended", || fleet.count_processes() == 0);
+    send_signal("KILL", supervisor_id);
+    crate::support::wait_for_exits(&process_ids);
+    assert_eq!(fleet.count_processes(), 0);
     fleet.run("fleet up");
     fleet.wait_for_sites(1);
 }
