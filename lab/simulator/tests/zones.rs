@@ -388,6 +388,14 @@ fn no_result_has_the_power_of_the_site_that_outlasts_the_rest_of_its_zone() {
     }
 }
 
+/// No node can rule out that the absent sites' inverters hold raised envelopes, so the gateway waits out their stop times.
+#[test]
+#[should_panic(expected = "power_tolerance")]
+fn known_issue_zones_meet_the_deadline_after_a_blackout() {
+    let scenario = build_blackout_scenario(FaultAction::Kill, FaultAction::Kill, 200.0);
+    finish_within_limits(start_simulation(&scenario), &scenario);
+}
+
 /// Site 29 outlasts the restart with the plan that has raised the envelopes.
 #[test]
 fn one_site_with_a_recent_plan_resumes_the_fleet_within_the_limit() {
