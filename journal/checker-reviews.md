@@ -476,3 +476,19 @@ Each struck issue has a test that must pass. These are narrower than their story
 | `limit --for` and `fleet set-time` | A unit test covers the choice of the clock. A step back can still lengthen the limit |
 | Ratios that were 8.6 points off | Only the first 46 s were measured again, in which 2 samples remain. Their cause is inferred |
 | A lost ramp-limited inverter | Its test passes. The remaining case shares the general `inverters_stay_within_the_commands` |
+
+## Recorded stalls, and the zones' checkers
+
+A model that did not write `2cd04c20` read its diff of the rules. It did not read the recorder, and ran nothing.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| For 3 s after a recorded stall of a host or a core, `no_swing` and the delivered power of `truthful_status` are not judged, and an excursion gets a new deadline | **Looser**, and accepted | P1 treats a recorded stall like an injected one. But a short stall of one core excuses the whole fleet, and nothing bounds the total, so a busy host can pass with few checks |
+
+The same model wrote these, so they still need a review:
+
+| Change | Effect |
+|---|---|
+| With zones, envelopes that grow add a deadline of P2, and only a change that cuts an envelope restarts one | Stricter. Three new tests of the checker gave no verdict before |
+| `exact_sum` accepts the marker of withheld powers, if all five lanes of the zones have it | Looser. It does not check that the initiator had a reason |
+| `zones_are_defined_limited_and_removed_on_a_running_fleet` waits for `BINDING` in the table, instead of expecting it at once | It failed once, when the gateway that answered had no power for the zone. Two commands can reach different gateways |

@@ -9,13 +9,13 @@ stated, 20 s. The reproductions ran again with the fixes of a6582ee9.
 | Trigger | Before | After the fixes |
 |---|---|---|
 | All nodes restart after absent sites' envelopes have passed on. Three sites with 20 s timeouts stay down | 3.56 MW in a zone of 3 MW, for 17 s | Holds. The fleet delivers nothing for about 30 s |
-| The same, and the gateways lose their disks | Not run | **Still 3.56 MW for 17 s.** It is a [known issue](../docs/known-issues.md) |
+| The same, and the gateways lose their disks | Not run | **Still 3.56 MW for 17 s.** It was [fixed later](bugs/zone-limit-exceeded-after-blackout.md) |
 | `fleet retire --force` of a dead site with a 20 s timeout | 3.32 MW in a zone of 3 MW, for 7 s | Holds |
 | `limit` directly after that | `delivered`, while 570 kW flowed under a limit of 100 kW for 9 s | Holds. Delivery takes 28 s |
 | All nodes reboot but one cut-off site, which then floods its old plan | 1.86 MW under a delivered limit of 1 MW, for 0.4 s, in 1 of 3 runs | Holds in 4 of 4 runs. A unit test covers the race |
 | A cut-off gateway gets a limit, after the majority has cleared a lower one | Its status said `delivered`, while 3.8 MW flowed under a limit of 2 MW | `pending` |
 | 15 of a reported zone's 16 sites are in inner zones with limits of 0 W | The zone's figure was the power of the remaining site | The zone is private |
-| Those 15 sites are killed instead | The same, for 3 s | Gateways do not publish it. [Members still get the sum](../docs/privacy.md#zones) |
+| Those 15 sites are killed instead | The same, for 3 s | Gateways do not publish it. Members got the sum until [a later fix](bugs/zone-sum-reveals-remaining-sites.md) |
 | `fleet zone import` renames a zone | A delivered limit stopped binding, without a message | It still stops binding, with a warning |
 | Two sites with 20 s timeouts are lost 20 s before the `--from` of a limit | 1.27 MW under a limit of 500 kW, until 1.4 s after that time. The state was `pending` | Unchanged. The manual states it |
 | `zones.csv` has the parent `fleet` or the limit `none`, as `fleet zone set` accepts them | Refused | Accepted, by a unit test |

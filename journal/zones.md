@@ -32,8 +32,8 @@ of the whole fleet are a floor that the checker can demand. Envelopes follow rat
 The set of excluded sites changes only between two transitions. Otherwise one returning site every few seconds would restart the timeout of all others.
 
 A gateway that has missed rounds may hold an old plan, while sites that it cannot reach use raised envelopes. Waiting out their stop time after every such
-gap would miss P1's deadline, and storing the plan fails with the disk. So envelopes exceed the floor only under a round with most sites, and a gateway with most sites
-therefore hears of it. One with fewer waits. So does one that finds no plan after a restart of all nodes. Only then do zones idle a fleet that holds the command.
+gap would miss P1's deadline, and storing the plan fails with the disk. So envelopes exceed the floor only under a round with most sites, and a gateway resumes once
+its round [must have brought that plan](bugs/zone-limit-exceeded-after-blackout.md), or all batteries are idle. Otherwise it waits. Only then do zones idle a fleet that holds the command.
 
 ## Islands
 
@@ -62,26 +62,67 @@ With one rule for all sites, a lease without the majority is zero everywhere, an
 | A cut-off gateway called a new limit `delivered` | It judged by the envelopes from before its gap | Only a limit that a round with the majority has applied can be delivered, and a gap resets the bounds |
 | A reported zone's power was that of one site | The other sites had envelopes of 0 W, or had failed during the epoch | The selection counts envelopes instead of ratings, and a gateway discards a sum whose round lacks sites |
 
+Three later bugs have their own entries: [blackouts](bugs/zone-limit-exceeded-after-blackout.md), [the offsets of stopped inverters](bugs/stopped-offsets-exceed-zone-limit.md) and
+[sums that lack sites](bugs/zone-sum-reveals-remaining-sites.md).
+
 ## Results
+
+Unless stated, the build has those three fixes, and not the meter's of `4250f1b7`. The host had a load of 70 to 200 on 32 cores.
 
 | Measurement | Result |
 |---|---|
-| `--random-faults 45003000-45004999 --zones` | One seed of 2,000 breaks `zone_limits`. In 45004509, the offsets of inverters that idle after a gateway's crash export 11 kW under a limit of 0 W. 152 break any rule apart from a fault's cost (`no_swing` 81, `power_tolerance` 40, `truthful_status` 30, `metered_energy` 9, `islands_idle` 2), and 575 that cost. Most are not diagnosed. With `--limits` instead, 12 and 49 of 200 do |
-| Power with a fifth of the sites out for a minute, as a share of a linear program's optimum (`lab/simulator/tests/zones.rs`, three seeds) | 0.9998 with ideal inverters; 0.94, 0.97 and 0.95 with field inverters |
-| Response of 4,000 simulated sites to seven setpoints, without zones and in 200 | Median 0.15 s in both; slowest 0.15 s and 0.18 s. Traffic per site rises by 2% |
-| A lowered limit binds at 40 real sites with ideal inverters, five times | 1.4 to 1.8 s |
+| `--random-faults 47000000-47001999 --zones`, fresh seeds. Half draw field inverters | **No seed breaks `zone_limits`.** That rule accepts 0.1% of the ratings of field inverters, and offsets that no site can cancel. 188 break another rule, and 591 one on a fault's cost |
+| Power with a fifth of the sites out for a minute, as a share of a linear program's optimum (`lab/simulator/tests/zones.rs`, three seeds each) | 0.9998 with ideal inverters; 0.94, 0.97 and 0.95 with field inverters |
+| Response of 4,000 balanced simulated sites to 12 setpoints, without zones and in 200 | 0.13 to 0.15 s, equal for each setpoint. No zone passes 28% of its limit. Traffic per site rises by 2% |
+| The same while they balance, before those fixes | Median 0.15 s in both. **The slowest takes 0.15 s and 0.28 s**, and four setpoints are over 10% slower. One breaks `calm_tolerance` for 0.03 s |
+| A lowered limit binds at 40 real sites with ideal inverters, five times, from the summed power of the saturated fleet | 1.2 to 1.6 s, with the relay's timing error at a p99 of 68 ms |
+| The same in two earlier runs, on cores that a campaign also used (p99 of 287 and 344 ms) | 1.1 to 2.3 s, and once **3.06 s**, which breaks `zone_limits` by 1.3 kW. In the first run the gateways twice lost their majority just after a limit, and the fleet was at 0 W for 0.7 s. That is not traced. The build before the fixes took 1.5 to 2.1 s at a p99 of 172 ms |
+| `privacy audit --observer zones --sites 680` | It passes: 6.22 points against a baseline of 6.02 for an outlier, and 17.59 against 17.97 for all sites. The controls give 0.10 and 7.18 |
 | 100,000 sites in 5,000 zones, CPU time | `fleet init` 27 s, `fleet zone set` 1.2 s, `fleet zone export` 0.4 s |
+
+### Why balancing slows the response
+
+A site that ends a step at its envelope has no room for overdrive, and follows its inverter's lag of 50 ms. While the fleet balances, up to 1,245 of the 4,000 sites are there.
+
+| Share of the step at sites that end within a tenth of their step from their envelope | Response |
+|---|---|
+| Under 1%, in seven steps | 0.14 to 0.16 s |
+| 83%, of which 2% have less than a fiftieth left | 0.18 s |
+| 17%, 57% and 42%, nearly all with less than a fiftieth left | 0.22, 0.28 and 0.28 s |
+
+Offers that reserved room for a pulse would slow the balancing by that share, and larger pulses at the other sites would need a summed lane. Neither was built.
+
+### The other rules in the random faults
+
+Each failing scenario ran again without its zones. That redraws the losses and changes the powers, so a pass does not prove that the zones are the cause.
+
+| Rule | 45003000-45004999, before the fixes | 47000000-47001999 | Of the first 115 failing seeds of those: failures, and the same rule without zones |
+|---|---|---|---|
+| Any | 152 | 188 | 115, and any rule in 47 |
+| `no_swing` | 81 | 83 | 55, 33 |
+| `power_tolerance` | 40 | 75 | 40, 9 |
+| `truthful_status` | 30 | 37 | 22, 3 |
+| `metered_energy` | 9 | 4, of which 2 also break `restart_counts_energy_once` | 2, 1 |
+| `islands_idle` | 2 | 3 | 1, 0 |
+
+| Class | Evidence | Outcome |
+|---|---|---|
+| The wait of a new gateway majority | 21 of the 31 missed deadlines that need zones are within 12 s of a restart of most gateways | The largest class. Gateways that have not restarted no longer wait. But closing the blackout's excess **probably explains the rise from 40 to 75**. It stays, because a cable's limit comes before the command |
+| The majority is lost while the fleet balances. All sites stop, so none cancels a ramp-limited inverter | Read in the traces of 45003015, 45003328, 45003495 and 45004388 | It follows from the rule that no island balances. It is an expected failure |
+| The envelopes leave no site to cancel an offset, or one ramp-limited site to follow a reversal | 45003365 and 45003475 | No command avoids it. The checker's deadline and tolerance ignore the envelopes |
+| Wrong energy | Six of the first nine were run again, and have a silent battery, a meter's reset or a zero value, at 2 to 245 Wh. Zones expose them, because the rule's tolerance is least for a site that idles at an interval's end | The causes are in the meter, and four of those seeds pass with `4250f1b7`. The other three of the nine were not looked at |
+| Wrong status | All 22 have field inverters | Not traced |
 
 ## Open
 
 - No fleet of over 4,000 sites has run with zones. A unit test plans 100,000 sites in 10,000 zones.
 - The random faults have no timed limits, and no revisions of the zones.
-- The lanes do not count a zone's sites, so sites cannot refuse a sum that covers too few.
+- The lanes do not count a zone's sites, so the initiating gateway still computes a sum that covers too few.
 - `survivors_follow` demands the capacity share even of survivors whose envelopes are smaller.
 - A gateway that has never heard of one site blocks all growth for 40 s after a change of the initiator. The checker does not excuse that.
 - `limit ZONE --clear` accepts an unknown zone, and `limit ZONE` does not say when the manifest's limit is lower.
 - `site status` shows neither the zone nor the envelope. Status blames the zones for a shortfall also when a limited zone's sites are merely out of service.
-- The checker does not excuse the wait after a restart of all nodes.
+- The checker does not excuse the wait after a restart of most nodes. It still excuses one for a majority with at most half of the sites, also where none is needed.
 
 ## Detailed rules
 

@@ -20,8 +20,8 @@ their restart, one site has known it within 5 s, or every battery in a zone is i
 |---|---|
 | Drop only the first guess | On paper: it leaves the other two triggers |
 | Store the plan at the gateways | On paper: an old disk has an old plan, and a write would precede each raise |
-| Majorities and idle batteries only (`049b7d86`) | Safe, but 23 of 580 random fault runs missed the deadline, against about 12 before. In most of those, the gateways and most sites had restarted within 2 s |
-| **Also one site with a recent plan** | [The campaign](../zones.md#results) has the count |
+| Majorities and idle batteries only (`049b7d86`) | 23 of 580 random fault runs missed the deadline, against 40 of 2,000 before. Of 16 that ran again on the earlier build, 15 passed there |
+| **Also one site with a recent plan** | 5 of those 15 pass. On [fresh seeds](../zones.md#results), 75 of 2,000 miss the deadline, so the gain is small |
 
 The 5 s follow from the planner's waits. A site that lacks an exclusion has heard its last announcement at most about 2.5 s after that plan, and the raise follows the plan
 by 5.5 s plus a stop time, which is 2 s by default. The sites that a plan excludes stay excluded until the stop times have passed.
