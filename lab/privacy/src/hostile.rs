@@ -133,7 +133,7 @@ impl HostileNeighbor {
             period: Default::default(),
             is_stall_common: false,
             duration_ms: 30_000,
-            suspects_loss: false,
+            suspicion: Default::default(),
             tolerated_stall: Default::default(),
             held_commands: Default::default(),
             basis: Basis::Lease(AnnouncedLease {

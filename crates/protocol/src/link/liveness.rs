@@ -32,6 +32,8 @@ pub const STALL_MEMORY: Duration = Duration::from_secs(10);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 /// For this long, a down link may merely be starting or in a burst of loss.
 const MAX_INTERRUPTION: Duration = Duration::from_millis(1100);
+/// A frame is repeated many times within this time. A site that has not heard an announcement by then has lost its lease.
+const MAX_UNANSWERED_TIME: Duration = REVERT_TIMEOUT;
 /// Covers the probes and replies that are in flight on a link whose timeout has become far too short.
 const SEND_HISTORY_LENGTH: u64 = 128;
 
@@ -174,6 +176,13 @@ impl Liveness {
             let timeout = self.get_reply_timeout() + COPY_DELAY * 2 + self.tolerated_stall;
             Instant(self.heard_until.0 + 1)..=now - timeout
         })
+    }
+
+    /// Returns the send times of the frames that the path must be dropping if they still have no reply, because the peer has
+    /// acknowledged much later datagrams. Returns `None` behind a queue, where frames are seldom repeated.
+    pub fn find_dropped_period(&self) -> Option<RangeInclusive<Instant>> {
+        (!self.congestion.is_standing())
+            .then(|| Instant::default()..=self.heard_until - MAX_UNANSWERED_TIME)
     }
 
     /// Returns for how long a frame must have awaited its reply to be repeated now, unless none is to be. Later requests

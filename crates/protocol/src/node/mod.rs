@@ -365,14 +365,19 @@ impl Node {
         });
     }
 
-    /// During a series of losses, the epochs do not wait for the verdict on a slow link.
+    /// The epochs do not wait for the verdict on a link that carries only short datagrams, since it stays up. During a
+    /// series of losses, they do not wait for that on a slow link either.
     fn reset_overdue_link(&mut self, now: Instant, link_index: usize) {
-        if let Some(start) = self.rounds.loss_series.find_start(now)
-            && !has_loss_bursts(now, &self.neighbors)
-            && let Some(period) =
-                (self.neighbors[link_index].link.liveness).find_overdue_period(now)
-        {
-            let period = start.max(*period.start())..=*period.end();
+        let liveness = &self.neighbors[link_index].link.liveness;
+        let series_period = (self.rounds.loss_series.find_start(now))
+            .filter(|_| !has_loss_bursts(now, &self.neighbors))
+            .and_then(|start| {
+                let period = liveness.find_overdue_period(now)?;
+                Some(start.max(*period.start())..=*period.end())
+            });
+        let dropped_period = (liveness.find_dropped_period())
+            .filter(|period| self.rounds.awaits_offer(link_index, period));
+        for period in [series_period, dropped_period].into_iter().flatten() {
             self.run_rounds(now, |rounds, context| {
                 rounds.handle_overdue_offers(context, link_index, period)
             });

@@ -2,9 +2,10 @@
 //!
 //! A node follows the initiator with the best priority whose epochs keep arriving. When they stop, it
 //! accepts any other initiator, and after a further delay it starts a term of its own. Gateways wait
-//! least; a site takes over only in a component without one.
+//! least; a site takes over only in a component without one. A gateway also takes over from an initiator whose totals are
+//! overdue.
 
-use crate::wire::announcement::{EpochId, Rank, Statement};
+use crate::wire::announcement::{EpochId, Rank, Statement, Suspicion};
 use nexbridge_dispatch::LeaseTiming;
 use nexbridge_types::{FleetParameters, Instant, NodeId};
 use rand::Rng;
@@ -26,6 +27,7 @@ pub const MAX_EPOCHS_PER_PERIOD: u32 = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Priority {
     is_site_term: bool,
+    is_total_overdue: bool,
     lacks_majority: bool,
     site_count: Reverse<u32>,
     rank: Rank,
@@ -36,6 +38,7 @@ impl Priority {
         let result = statement.get_lease().map(|lease| lease.result);
         Self {
             is_site_term: !rank.is_gateway_term(),
+            is_total_overdue: matches!(statement.suspicion, Suspicion::OverdueTotal(_)),
             lacks_majority: !result
                 .is_some_and(|result| result.gateways.is_majority_of(parameters.gateways)),
             site_count: Reverse(result.map_or(0, |result| result.totals.get_site_count())),
@@ -84,6 +87,11 @@ impl Election {
     /// `None` unless this node is the initiator.
     pub fn get_own_rank(&self) -> Option<Rank> {
         self.own_epoch.map(|id| id.rank)
+    }
+
+    /// Returns the term that the node follows or leads.
+    pub fn get_current_rank(&self) -> Option<Rank> {
+        self.current.map(|priority| priority.rank)
     }
 
     fn get_live_priority(&self, now: Instant) -> Option<Priority> {
@@ -149,6 +157,8 @@ impl Election {
         self.probe_at = Some(self.overdue_at);
         self.start_at = match self.id.get_gateway_index() {
             Some(_) if priority.is_site_term => now,
+            // A fixed order could alternate between two gateways that both get no totals.
+            Some(_) if priority.is_total_overdue => now + timing.period.mul_f64(rng.random()) / 2,
             Some(index) => {
                 self.stale_at + margin.mul_f64(GATEWAY_TAKEOVER_DELAY * f64::from(index + 1))
             }

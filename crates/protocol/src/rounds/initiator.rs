@@ -8,7 +8,7 @@ use super::{Context, Rounds};
 use crate::command::{Command, HeldLease};
 use crate::context::LinkActivity;
 use crate::fleet_clock::{Attendance, StatedTime};
-use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
+use crate::wire::announcement::{Announcement, Basis, Rank, Statement, Suspicion};
 use crate::wire::gathered::Gathered;
 use crate::wire::lanes::Layout;
 use crate::wire::silent_link::SilenceReport;
@@ -34,6 +34,7 @@ impl Rounds {
         let held = context.command.get_newest_lease();
         if id.sequence == 0 {
             self.issuer.start_term(held);
+            self.progress.start_term(now);
         }
         let command = (context.command.flood.get_commanded_power(now)).unwrap_or_default();
         self.issuer.record_command(now, command);
@@ -68,9 +69,7 @@ impl Rounds {
             starts_fast_instance: false,
             duration_ms: duration.as_millis().try_into().unwrap_or(u16::MAX),
             latency_ms: latency.as_millis().try_into().unwrap_or(u16::MAX),
-            suspects_loss: (self.silence_found_at.take())
-                .is_some_and(|time| now - time < REVERT_TIMEOUT)
-                && is_silence_suspect,
+            suspicion: Suspicion::None,
             period: period.into(),
             tolerated_stall: common_stall
                 .max(self.timeout_extension.get_duration())
@@ -105,6 +104,14 @@ impl Rounds {
                 }
             }
             (None, None) => Basis::None,
+        };
+        let has_found_silence =
+            (self.silence_found_at.take()).is_some_and(|time| now - time < REVERT_TIMEOUT);
+        let is_expired = self.issuer.has_result() && statement.get_lease().is_none();
+        statement.suspicion = match self.progress.find_overdue_time(now, is_expired) {
+            Some(time) if self.id.is_gateway() => Suspicion::OverdueTotal(time.into()),
+            _ if has_found_silence && is_silence_suspect => Suspicion::LostSites,
+            _ => Suspicion::None,
         };
         statement.zones = has_zones.then(|| self.zones.build_query(now, statement.topic));
         self.ratio.complete_statement(context, id, &mut statement);
@@ -263,6 +270,9 @@ impl Rounds {
         let open = (self.epochs.iterate_attached())
             .filter(|epoch| epoch.id.rank == own_rank && !epoch.is_collected);
         for epoch in open {
+            if epoch.engine.iterate_child_sums().next().is_some() {
+                self.progress.record_child_sum(epoch.started_at);
+            }
             let Some(total) = epoch.engine.get_total() else {
                 continue;
             };
@@ -297,6 +307,11 @@ impl Rounds {
                 finished.gathered.result.totals.get_site_count(),
                 finished.withdrawn_count
             );
+            let result = &finished.gathered.result;
+            if result.totals.get_site_count() + result.gateways.0.count_ones() > 1 {
+                let duration = (self.issuer.latency.get_duration()).max(now - epoch.started_at);
+                self.progress.record_total(now, duration);
+            }
             let reply_timeout = (context.get_reply_timeout)();
             let links = (context.list_link_activities)();
             (self.timeout_extension).handle_total(finished.withdrawn_count, &links);
@@ -319,7 +334,7 @@ impl Rounds {
             let mut silences = self.silences.list_all();
             silences.retain(|_| !(context.get_link_sets)().has_loss_bursts);
             let target = commanded_power.filter(|_| finished.has_quorum);
-            let (statement, result) = (&epoch.announcement.statement, &finished.gathered.result);
+            let statement = &epoch.announcement.statement;
             let report = RoundReport {
                 age: now - epoch.started_at,
                 usual_age: statement.get_duration() + statement.get_timing(parameters).period,

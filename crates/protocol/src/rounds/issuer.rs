@@ -104,6 +104,10 @@ impl Issuer {
         self.history.record_command(now, command)
     }
 
+    pub fn has_result(&self) -> bool {
+        self.get_newest_result().is_some()
+    }
+
     fn get_newest_result(&self) -> Option<&FinishedEpoch> {
         self.pending.as_ref().or(self.leased.as_ref())
     }

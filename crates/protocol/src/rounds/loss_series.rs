@@ -4,7 +4,7 @@
 //! is then reset as soon as an offer is overdue. That would omit sites which stall briefly, and needs the announcement
 //! on every link, so it does not apply at other times.
 
-use crate::wire::announcement::Statement;
+use crate::wire::announcement::{Statement, Suspicion};
 use nexbridge_types::Instant;
 use std::ops::Range;
 use std::time::Duration;
@@ -32,7 +32,7 @@ impl LossSeries {
         self.site_count = site_count.or(self.site_count);
         let start = self.find_start(now);
         // While no epoch finishes, only the initiator's silent neighbors show that the series goes on.
-        if has_fallen || statement.suspects_loss && start.is_some() {
+        if has_fallen || statement.suspicion == Suspicion::LostSites && start.is_some() {
             self.period = start.unwrap_or(now)..now + SERIES_MEMORY;
         }
     }

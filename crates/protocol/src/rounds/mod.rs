@@ -21,6 +21,7 @@ mod metering;
 mod open_epoch;
 mod open_epochs;
 mod probes;
+mod progress;
 mod ramp_down;
 mod repetitions;
 mod shares;
@@ -38,7 +39,7 @@ pub use sum_history::{EpochSums, SumHistory, SumRecord};
 use crate::context::Context;
 use crate::fleet_clock::{ClockReading, FleetClock, Recency, SavedClock};
 use crate::ratio::RatioConsensus;
-use crate::wire::announcement::{Announcement, EpochId, Operation, Rank};
+use crate::wire::announcement::{Announcement, EpochId, Operation, Rank, Suspicion};
 use crate::wire::frame::EpochFrame;
 use crate::wire::lanes::{self, DispatchEpoch, Input};
 use crate::wire::result::EpochResult;
@@ -55,6 +56,7 @@ use nexbridge_types::{
 };
 use open_epoch::OpenEpoch;
 use probes::Probes;
+use progress::TermProgress;
 use rand::Rng;
 use repetitions::Repetitions;
 use silences::Silences;
@@ -104,6 +106,7 @@ pub struct Rounds {
     /// Signs a gateway's announcements and conversions. `None` at a site.
     pub secret: Option<SecretKey>,
     election: Election,
+    progress: TermProgress,
     probes: Probes,
     /// They are separate, so that no site can evict a gateway's term by starting many of its own.
     gateway_terms: TermHistory,
@@ -139,6 +142,7 @@ impl Rounds {
             epochs: OpenEpochs::default(),
             id,
             election: Election::new(now, id, parameters.get_epoch_period()),
+            progress: TermProgress::default(),
             probes: Probes::new(id),
             clock: FleetClock::new(id),
             ratio: RatioConsensus::default(),
@@ -250,6 +254,13 @@ impl Rounds {
         self.collect_results(context);
     }
 
+    /// Whether the current term awaits a reply to an offer that was sent on a link in `period`. Peers ignore the offers
+    /// of a displaced term, so those show nothing about the path.
+    pub fn awaits_offer(&self, link_index: usize, period: &RangeInclusive<Instant>) -> bool {
+        (self.election.get_current_rank())
+            .is_some_and(|rank| self.epochs.awaits_offer(rank, link_index, period))
+    }
+
     /// Takes a link whose peer has not answered the datagrams that were sent in `period`.
     pub fn handle_overdue_offers(
         &mut self,
@@ -317,6 +328,9 @@ impl Rounds {
         if is_accepted && participation == Participation::New {
             let reply_timeout = (context.get_reply_timeout)();
             (self.election).follow_epoch(now, priority, timing, reply_timeout, context.rng);
+            if id.rank.is_gateway_term() {
+                self.progress.handle_statement(statement);
+            }
             let lease_rank = (context.command.get_newest_lease()).map(|held| held.result_id.rank);
             // A site's term may be a false alarm, after which a gateway's result still counts this node.
             self.epochs.retain(|epoch| {
@@ -395,7 +409,7 @@ impl Rounds {
             self.loss_series.handle_statement(now, statement);
             self.stalls.tolerated_stall = statement.tolerated_stall.into();
             self.stalls.is_stall_common = statement.is_stall_common;
-            if statement.suspects_loss {
+            if statement.suspicion == Suspicion::LostSites {
                 (self.suspected_at, self.is_suspicion_new) = (started_at, true);
             }
             (self.initial_revision).get_or_insert(statement.manifest_revision);

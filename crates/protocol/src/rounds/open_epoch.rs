@@ -6,6 +6,7 @@ use crate::wire::announcement::{Announcement, EpochId};
 use crate::wire::lanes::DispatchEpoch;
 use nexbridge_dispatch::Offer;
 use nexbridge_types::Instant;
+use std::ops::RangeInclusive;
 
 pub struct OpenEpoch {
     pub id: EpochId,
@@ -24,4 +25,14 @@ pub struct OpenEpoch {
     pub is_detached: bool,
     /// Whether this node has read the totals from its own engine.
     pub is_collected: bool,
+}
+
+impl OpenEpoch {
+    /// Whether a counted link lacks the peer's offer, and this node's was sent in `period`.
+    pub fn awaits_offer(&self, link_index: usize, period: &RangeInclusive<Instant>) -> bool {
+        self.engine.get_counted_links() >> link_index & 1 != 0
+            && !self.engine.has_peer_joined(link_index)
+            && (self.repetitions.get_send_time(link_index))
+                .is_some_and(|time| period.contains(&time))
+    }
 }

@@ -3,7 +3,7 @@
 use super::early_offers::EarlyOffers;
 use super::open_epoch::OpenEpoch;
 use super::{EpochTap, EpochTapEvent, SumHistory};
-use crate::wire::announcement::{Announcement, EpochId};
+use crate::wire::announcement::{Announcement, EpochId, Rank};
 use crate::wire::frame::{EPOCH_OVERHEAD, EpochFrame};
 use crate::wire::lanes::EpochSum;
 use nexbridge_push_sum::gather::{Expectation, GatherMessage, LinkSets, Reset};
@@ -187,11 +187,22 @@ impl OpenEpochs {
         self.step_attached(|epoch| epoch.engine.handle_link_failure(link_index, links));
     }
 
+    /// Whether [`Self::handle_overdue_offers`] applies to any epoch of the term `rank`.
+    pub fn awaits_offer(
+        &self,
+        rank: Rank,
+        link_index: usize,
+        period: &RangeInclusive<Instant>,
+    ) -> bool {
+        (self.epochs.iter()).any(|epoch| {
+            epoch.id.rank == rank && !epoch.is_detached && epoch.awaits_offer(link_index, period)
+        })
+    }
+
     /// Applies to the epochs whose offers on the link were sent in `period`.
     pub fn handle_overdue_offers(&mut self, link_index: usize, period: RangeInclusive<Instant>) {
         self.step_attached(|epoch| {
-            let sent_at = epoch.repetitions.get_send_time(link_index);
-            if sent_at.is_some_and(|time| period.contains(&time)) {
+            if epoch.awaits_offer(link_index, &period) {
                 epoch.engine.handle_overdue_offer(link_index);
             }
         });

@@ -129,7 +129,7 @@ impl Site {
             latency_ms: 400,
             period: PERIOD.into(),
             is_stall_common: false,
-            suspects_loss: false,
+            suspicion: Default::default(),
             tolerated_stall: Default::default(),
             held_commands: Default::default(),
             basis: Basis::Lease(lease),

@@ -85,6 +85,17 @@ pub enum Operation {
     PendingBaseline,
 }
 
+/// A fault that the initiator suspects.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Suspicion {
+    #[default]
+    None,
+    /// A neighbor has just fallen silent, so many other sites may have.
+    LostSites,
+    /// Its own: the term has had no total for this time, so another gateway is to take over.
+    OverdueTotal(Milliseconds),
+}
+
 /// What an initiator states. No other node changes it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Statement {
@@ -107,9 +118,8 @@ pub struct Statement {
     pub lockout: SetpointFlags,
     /// Whether the sites start an instance of ratio consensus that does not wait for the epochs.
     pub starts_fast_instance: bool,
-    /// Whether a neighbor of the initiator has just fallen silent, so that many other sites may have. Only a gateway's
-    /// counts.
-    pub suspects_loss: bool,
+    /// Only a gateway's counts.
+    pub suspicion: Suspicion,
     /// Extends the least timeout of every link, because hosts stall. Only a gateway's counts.
     pub tolerated_stall: Milliseconds,
     /// Whether so many hosts stall that their sites must keep their shares. Only a gateway's counts.
@@ -186,6 +196,9 @@ impl fmt::Display for Statement {
         write!(formatter, "latency {} ms", self.latency_ms)?;
         if self.tolerated_stall.0 > 0 {
             write!(formatter, ", stalls of {} ms", self.tolerated_stall.0)?;
+        }
+        if let Suspicion::OverdueTotal(time) = self.suspicion {
+            write!(formatter, ", no total for {} ms", time.0)?;
         }
         let Some(AnnouncedLease { result, times, .. }) = self.get_lease() else {
             return Ok(());

@@ -2,7 +2,7 @@
 
 use crate::network::{Network, build_ring_manifest};
 use nexbridge_types::battery::REVERT_TIMEOUT;
-use nexbridge_types::{NodeId, Power, ServiceOutput};
+use nexbridge_types::{Manifest, NodeId, Power, ServiceOutput};
 
 const COMMAND_W: i64 = 600_000;
 
@@ -173,6 +173,10 @@ fn site_with_a_stale_gateway_key_does_not_block_the_epochs_of_the_others() {
 
 /// Returns a complete graph of 6 sites at `charge_excesses` that deliver `COMMAND_W`, with the default period.
 fn start_complete_graph(gateway_count: u8, charge_excesses: [f64; 6]) -> Network {
+    start_fleet(build_complete_manifest(gateway_count), charge_excesses)
+}
+
+fn build_complete_manifest(gateway_count: u8) -> Manifest {
     let mut manifest = build_ring_manifest(6, gateway_count);
     let ids = Vec::from_iter(manifest.members.iter().map(|member| member.id));
     manifest.links.clear();
@@ -180,6 +184,10 @@ fn start_complete_graph(gateway_count: u8, charge_excesses: [f64; 6]) -> Network
         (manifest.links).extend(ids[index + 1..].iter().map(|peer_id| (*site_id, *peer_id)));
     }
     manifest.parameters.epoch_period_ms = 750;
+    manifest
+}
+
+fn start_fleet(manifest: Manifest, charge_excesses: [f64; 6]) -> Network {
     let mut network = Network::start(manifest);
     for (index, charge_excess) in charge_excesses.into_iter().enumerate() {
         network.machines[index].charge_excess = charge_excess;
@@ -256,16 +264,75 @@ fn known_issue_crash_while_another_site_is_slow() {
     assert_range_holds_after_transient(&mut network, 1_200);
 }
 
-#[test]
-#[should_panic(expected = "total power is 0 W")]
-fn known_issue_initiator_that_is_heard_but_gets_no_sums_is_replaced() {
-    let mut network = start_complete_graph(3, [0.0; 6]);
+/// Acknowledgements are shorter, and sums and announcements longer.
+const BLACK_HOLE_LENGTH: usize = 200;
+
+fn get_initiator_index(network: &Network) -> usize {
     let initiator = network.hosts[0].observer.round.unwrap().initiator.unwrap();
-    let index = 6 + usize::from(initiator.get_gateway_index().unwrap());
-    // Acknowledgements are shorter, and sums longer.
-    network.machines[index].max_datagram_lengths[1] = Some(200);
-    network.run_for(90.0);
-    network.assert_power(0..6, COMMAND_W);
+    6 + usize::from(initiator.get_gateway_index().unwrap())
+}
+
+#[test]
+fn initiator_that_is_heard_but_gets_no_sums_is_replaced() {
+    // Only a gateway that hears the others directly renews a result until its successor has one.
+    for (has_gateway_links, recovery_time_s) in [(true, 0.0), (false, 10.0)] {
+        let mut manifest = build_complete_manifest(3);
+        let gateway_links = [(0, 1), (0, 2), (1, 2)]
+            .into_iter()
+            .filter(|_| has_gateway_links);
+        manifest.links.extend(gateway_links.map(|(first, second)| {
+            (
+                NodeId::from_gateway_index(first),
+                NodeId::from_gateway_index(second),
+            )
+        }));
+        let mut network = start_fleet(manifest, [0.0; 6]);
+        let index = get_initiator_index(&network);
+        network.machines[index].max_datagram_lengths[1] = Some(BLACK_HOLE_LENGTH);
+        network.run_for(recovery_time_s);
+        for _ in 0..900 {
+            network.run_for(0.1);
+            network.assert_power(0..6, COMMAND_W);
+        }
+        assert_ne!(get_initiator_index(&network), index);
+    }
+}
+
+#[test]
+fn epochs_finish_without_a_node_that_receives_only_short_datagrams() {
+    for is_gateway in [true, false] {
+        let mut network = start_complete_graph(3, [0.0; 6]);
+        let follower_index = 6 + (get_initiator_index(&network) + 1) % 3;
+        let index = if is_gateway { follower_index } else { 5 };
+        network.machines[index].max_datagram_lengths[1] = Some(BLACK_HOLE_LENGTH);
+        network.run_for(10.0);
+        for _ in 0..800 {
+            network.run_for(0.1);
+            network.assert_power(0..6, COMMAND_W);
+        }
+    }
+}
+
+#[test]
+fn mesh_whose_epochs_outlast_the_least_timeout_for_a_sum_keeps_an_initiator() {
+    let mut network = Network::start(build_ring_manifest(60, 3));
+    network.submit_setpoint(60, network.build_setpoint(1, COMMAND_W, 600_000));
+    network.link_delay = std::time::Duration::from_millis(250);
+    network.run_for(60.0);
+    let find_initiator = |network: &Network| network.hosts[0].observer.round?.initiator;
+    let lost_initiator = find_initiator(&network).unwrap();
+    let index = 60 + usize::from(lost_initiator.get_gateway_index().unwrap());
+    let usual_age = network.hosts[index].observer.round.unwrap().usual_age;
+    assert!(usual_age.as_secs() >= 15, "an epoch takes {usual_age:?}");
+    network.hosts[index].is_paused = true;
+    network.run_for(60.0);
+    let successor = find_initiator(&network);
+    assert!(successor.is_some_and(|id| id.is_gateway() && id != lost_initiator));
+    for _ in 0..60 {
+        network.run_for(1.0);
+        assert_eq!(find_initiator(&network), successor);
+        network.assert_power(0..60, COMMAND_W);
+    }
 }
 
 #[test]
