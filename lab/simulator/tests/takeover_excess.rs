@@ -276,3 +276,31 @@ fn neighbors_of_any_gateway_date_a_loss_before_a_reversal() {
         }
     }
 }
+
+/// The returning sites make up for the lost ones' limits, so the totals alone do not show how much power may be missing.
+#[test]
+fn sites_that_return_during_a_loss_do_not_hide_its_balancing_flow() {
+    let (return_s, lost_site_count) = (20.0, SITE_COUNT / 5);
+    for step in 0..8 {
+        let time_s = return_s + 0.2 * f64::from(step);
+        let returning_sites =
+            Vec::from_iter((SITE_COUNT - lost_site_count..SITE_COUNT).map(NodeId));
+        let mut scenario = build_scenario(vec![
+            Fault {
+                duration_s: Some(return_s - 1.0),
+                ..build_fault(1.0, FaultAction::Kill, returning_sites)
+            },
+            build_fault(time_s, FaultAction::Kill, list_first_sites(lost_site_count)),
+        ]);
+        for site in &mut scenario.sites[..lost_site_count as usize] {
+            site.initial_soc_percent = 20.0;
+        }
+        scenario.settings.duration_s = time_s + 4.0;
+        scenario.setpoints.truncate(1);
+        scenario.setpoints.push(SetpointRow {
+            time_s: time_s + 0.3,
+            power: Power(-COMMAND_W as i64),
+        });
+        assert_no_excess_after_delay(&scenario, SUMMING_TIME_S - 0.3);
+    }
+}

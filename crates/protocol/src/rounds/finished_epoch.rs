@@ -10,8 +10,8 @@ use std::time::Duration;
 
 /// A reversal of the command moves half a tolerance at sites with this share of the capacity.
 const MAX_MINOR_SHARE: f64 = 0.0025;
-/// A hold may exceed what the offered limits explain by the ratings of this many mean sites, which may have joined.
-const UNEXPLAINED_SITE_COUNT: i64 = 4;
+/// A hold may exceed what the offered limits explain by the ratings of this many mean sites, whose limits may have changed.
+const UNEXPLAINED_SITE_COUNT: f64 = 4.0;
 
 /// An epoch of the issuer's term that has finished.
 pub struct FinishedEpoch {
@@ -22,6 +22,8 @@ pub struct FinishedEpoch {
     pub withdrawn_count: u32,
     /// The lease whose sites it has counted separately.
     pub basis: Option<HeldLease>,
+    /// That of the manifest's sites.
+    pub enrolled_capacity: Energy,
 }
 
 impl FinishedEpoch {
@@ -46,6 +48,15 @@ impl FinishedEpoch {
             (self.basis.as_ref()).map_or(Energy::ZERO, |basis| get_capacity(&basis.totals));
         ((capacity - self.gathered.kept_capacity).0 as f64 / capacity.0.max(1) as f64)
             .clamp(0.0, 1.0)
+    }
+
+    /// Returns the capacity that has entered service since `basis`, as a share of that lease's. No audit covers the
+    /// kept capacity, so it is limited to what `basis` lacks.
+    fn compute_joined_share(&self, basis: &HeldLease) -> f64 {
+        let basis_capacity = get_capacity(&basis.totals);
+        let joined = (get_capacity(&self.gathered.result.totals) - self.gathered.kept_capacity)
+            .min(self.enrolled_capacity - basis_capacity);
+        joined.0.max(0) as f64 / basis_capacity.0.max(1) as f64
     }
 
     pub fn has_major_loss(&self) -> bool {
@@ -94,8 +105,9 @@ impl FinishedEpoch {
     /// its command or to what those sites have offered.
     pub fn measure_missing_power(&self, basis: &HeldLease) -> MissingPower {
         let (mut missing, totals) = (self.gathered.missing_power, &self.gathered.result.totals);
+        let joined_share = self.compute_joined_share(basis);
         for (power, command) in missing.powers.iter_mut().zip(missing.commands) {
-            *power = limit_power(*power, command, &basis.totals, totals);
+            *power = limit_power(*power, command, [&basis.totals, totals], joined_share);
         }
         missing
     }
@@ -112,15 +124,28 @@ impl FinishedEpoch {
             hold.lowest_power.min(Power::ZERO),
             hold.highest_power.max(Power::ZERO),
         );
-        limit_power(power, allowed, &gathered.result.totals, &basis.totals)
+        limit_power(
+            power,
+            allowed,
+            [&gathered.result.totals, &basis.totals],
+            0.0,
+        )
     }
 }
 
-/// Limits `power` to the range that spans zero, `allowed`, and the limits that `larger` has and `smaller` lacks.
-fn limit_power(power: Power, allowed: Power, larger: &FleetTotals, smaller: &FleetTotals) -> Power {
+/// Limits `power` to the range that spans zero, `allowed`, and the limits that `larger` has and `smaller` lacks. Other
+/// sites have replaced `replaced_share` of the limits of `larger`.
+fn limit_power(
+    power: Power,
+    allowed: Power,
+    [larger, smaller]: [&FleetTotals; 2],
+    replaced_share: f64,
+) -> Power {
+    let margin_share =
+        replaced_share + UNEXPLAINED_SITE_COUNT / f64::from(larger.get_site_count().max(1));
     let [lowest, highest] = [Power(i64::MIN), Power(i64::MAX)].map(|limit| {
         let offered = larger.clamp_power(limit);
-        let margin = offered.0 * UNEXPLAINED_SITE_COUNT / i64::from(larger.get_site_count().max(1));
+        let margin = (offered.0 as f64 * margin_share) as i64;
         offered - smaller.clamp_power(limit) + Power(margin)
     });
     power.clamp(

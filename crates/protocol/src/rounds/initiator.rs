@@ -297,6 +297,7 @@ impl Rounds {
                 started_at: epoch.started_at,
                 withdrawn_count: epoch.engine.count_withdrawn_nodes().into(),
                 basis: epoch.basis.as_deref().copied(),
+                enrolled_capacity: parameters.total_capacity,
             };
             log::debug!(
                 "{:?} {} sums {} in {:.2?}: {} sites, {} withdrawn",
