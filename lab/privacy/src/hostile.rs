@@ -24,7 +24,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-const TRIAL_COUNT: u64 = 30;
+const TRIAL_COUNT: usize = 30;
+/// In an island, a trial that does not isolate the target proves nothing, so another one is added, up to this count.
+const MAX_TRIAL_COUNT: usize = 40;
 const TARGET_INDEX: usize = 1;
 /// A trial succeeds if it finds the offset level to within this many points.
 const MAX_SUCCESS_ERROR: f64 = 0.25;
@@ -280,6 +282,7 @@ impl Adversary for HostileNeighbor {
 struct AttackResult {
     finish: Finish,
     situation: Situation,
+    trial_count: usize,
     /// Trials in which the target withdrew from an epoch that its other neighbors had refused.
     withdrawal_count: usize,
     /// Trials that found the level in a gather's report, and in the shares of ratio consensus.
@@ -309,7 +312,19 @@ impl AttackResult {
                 testbed.adversary,
             )
         };
-        let trials: Vec<_> = (0..TRIAL_COUNT).into_par_iter().map(run_trial).collect();
+        let mut trials: Vec<_> = (0..TRIAL_COUNT as u64)
+            .into_par_iter()
+            .map(run_trial)
+            .collect();
+        let count_withdrawals = |trials: &[(f64, HostileNeighbor)]| {
+            trials.iter().filter(|trial| trial.1.has_withdrawal).count()
+        };
+        while situation == Situation::Island
+            && count_withdrawals(&trials) < TRIAL_COUNT
+            && trials.len() < MAX_TRIAL_COUNT
+        {
+            trials.push(run_trial(trials.len() as u64));
+        }
         let count_successes = |get_estimate: fn(&HostileNeighbor) -> Option<f64>| {
             let errors = (trials.iter())
                 .filter_map(|(level, neighbor)| Some(get_estimate(neighbor)? - level));
@@ -320,7 +335,8 @@ impl AttackResult {
         Self {
             finish,
             situation,
-            withdrawal_count: trials.iter().filter(|trial| trial.1.has_withdrawal).count(),
+            trial_count: trials.len(),
+            withdrawal_count: count_withdrawals(&trials),
             gather_success_count: count_successes(|neighbor| neighbor.gathered_percent),
             mixing_success_count: count_successes(|neighbor| Some(neighbor.mixed_percent?.1)),
         }
@@ -331,8 +347,8 @@ impl AttackResult {
         match self.situation {
             Situation::LastLink => counts.contains(&0).then_some("fails to break the control"),
             _ if counts != [0, 0] => Some("finds the level"),
-            Situation::Island if self.withdrawal_count < TRIAL_COUNT as usize => {
-                Some("fails to isolate the target, so a trial proves nothing")
+            Situation::Island if self.withdrawal_count < TRIAL_COUNT => {
+                Some("isolates the target in too few trials, and the others prove nothing")
             }
             Situation::Island | Situation::Connected => None,
         }
@@ -370,21 +386,21 @@ impl HostileReport {
 
 impl fmt::Display for HostileReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "Hostile neighbor (LastLink is the control)")?;
         writeln!(
             formatter,
-            "Hostile neighbor, of {TRIAL_COUNT} trials (LastLink is the control)"
-        )?;
-        writeln!(
-            formatter,
-            "  {:20}withdrawals  level from a gather  level from ratio consensus",
+            "  {:20}trials  withdrawals  level from a gather  level from ratio consensus",
             ""
         )?;
         for result in &self.results {
             let name = format!("{:?}, {:?}", result.finish, result.situation);
             writeln!(
                 formatter,
-                "  {name:20}{:11}{:21}{:28}",
-                result.withdrawal_count, result.gather_success_count, result.mixing_success_count
+                "  {name:20}{:6}{:13}{:21}{:28}",
+                result.trial_count,
+                result.withdrawal_count,
+                result.gather_success_count,
+                result.mixing_success_count
             )?;
         }
         Ok(())
