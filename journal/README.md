@@ -10,6 +10,7 @@ leaves out. [bugs/](bugs) has one file per bug, with its cause and its test.
 - [One rule for switching between results](leases.md)
 - [Taking over when the lost sites stop](takeover.md)
 - [Bounding a hold by facts](hold-bounds.md)
+- [The slowest setpoints, by cause](slowest-setpoints.md)
 - [Dating a loss by all gateways, and what no dating can give](loss-dating.md)
 - [The ramps of lost inverters](lost-ramps.md)
 - [Measuring a hold with the grid meter](metered-holds.md)
@@ -19,6 +20,7 @@ leaves out. [bugs/](bugs) has one file per bug, with its cause and its test.
 - [Hosts that stall](slow-hosts.md)
 - [Late writes in a small fleet](write-jitter.md)
 - [Epochs that wait for a few starved hosts](stragglers.md)
+- [An initiator that is heard but gets no totals](initiator-without-totals.md)
 - [Epochs on mobile links](mobile-links.md)
 - [Links on real networks: congestion, MTU, dead hosts and addresses](real-links.md)
 - [Switching from one result to the next](switching-offers.md)

@@ -52,8 +52,8 @@ A timeout that ignores stalls is right while few hosts stall. When all do, nearl
 processor limit and so cannot show that feedback. A second attempt must turn the short timeouts off by the fleet's load, and be judged by datagram counts on saturated hosts.
 
 In that run of 100,000 sites the initiator's socket overflowed during a settlement and repeated audits, and all its links timed out. For the next 66 s it announced an epoch every second and finished none, probably because its links kept
-failing. Nodes follow an initiator for as long as its announcements arrive, so no other gateway took over, and the fleet stayed at 0 W until a scheduled fault paused that gateway. That is a known issue: an
-initiator without a result should give way.
+failing. Nodes follow an initiator for as long as its announcements arrive, so no other gateway took over, and the fleet stayed at 0 W until a scheduled fault paused that gateway. That is [fixed](initiator-without-totals.md): an
+initiator without totals now gives way.
 
 ## What stands in the way
 
