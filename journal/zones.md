@@ -156,6 +156,6 @@ Each failing scenario ran again without its zones. That redraws the losses and c
 | An absent site's envelope passes on late | About 30 s after it has become unreachable or drained, plus its stop time, and only while most of the fleet is reachable |
 | It returns late too | About 15 s plus the others' stop time, or twice that if another change is under way. Its zone lacks that envelope meanwhile |
 | No island balances | In a fleet with any zone, every site moves power only under a lease with the gateway majority |
-| A new gateway majority waits | If at most half of the sites are with it, and it has had no round for 6 s, or if all nodes have restarted and a site is missing, no site delivers for 9 s plus the longest stop time, which is 40 s while the gateway has never heard of some site. After any change of the initiator, no envelope grows for that long |
+| A new gateway majority waits | After a gap of 6 s or its restart, no site delivers for 9 s plus the longest stop time, which is 40 s while the gateway has never heard of some site. It does not wait if most sites or most gateways have known the plan in force since their own restart, if one site has known it within 5 s, or if all sites are present and every battery in a zone is idle. After any change of the initiator, no envelope grows for that long |
 | A step up to the envelope has no [overdrive](../docs/inverters.md#overdrive) | It takes the inverter's own lag |
 | A battery without a revert timer gets no envelope | It delivers nothing in a zone. A slow one uses what it can give up within 40 s |
