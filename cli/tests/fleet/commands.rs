@@ -84,7 +84,7 @@ fn send_single_command(fleet: &TestFleet) -> bool {
     let answer = read_answer(&mut client);
     let is_superseded = start.elapsed() >= Duration::from_millis(100)
         && answer.starts_with("0 W: REFUSED")
-        && answer.contains("does not exceed");
+        && answer.contains("a later command has superseded it");
     let is_delivered = answer.contains(": delivered");
     assert!(is_delivered || is_superseded, "{answer}");
     assert_eq!(client.wait().unwrap().success(), is_delivered);
