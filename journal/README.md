@@ -121,6 +121,7 @@ leaves out. [bugs/](bugs) has one file per bug, with its cause and its test.
 - [Manifest changes travel as a log of signed differences](manifest-updates.md)
 - [Large revisions, chunks and checkpoints](large-revisions.md)
 - [Relinks, repairs and growth of a running mesh](mesh-repair.md)
+- [Growth on real processes](growth-on-real-processes.md)
 - [An exact diameter from bit-parallel searches, and random repair links](topology-check.md)
 - [Children end through a watchdog, and restarts wait for the drain](process-supervision.md)
 

@@ -492,3 +492,23 @@ The same model wrote these, so they still need a review:
 | With zones, envelopes that grow add a deadline of P2, and only a change that cuts an envelope restarts one | Stricter. Three new tests of the checker gave no verdict before |
 | `exact_sum` accepts the marker of withheld powers, if all five lanes of the zones have it | Looser. It does not check that the initiator had a reason |
 | `zones_are_defined_limited_and_removed_on_a_running_fleet` waits for `BINDING` in the table, instead of expecting it at once | It failed once, when the gateway that answered had no power for the zone. Two commands can reach different gateways |
+
+## Repaired mutants
+
+Nine of the 27 patterns no longer matched their source, so `scripts/lint` now runs `lab/simulator/mutants/run --check`. The repaired mutants ran in debug builds, each behind an
+environment variable, and the steady scenario lasted 100 s. Without a mutant, none of these runs broke the named rule. The other 18 mutants were not run.
+
+| Mutant | Runs that break the rule |
+|---|---|
+| `exact_sum`, the first | 6 of 6 |
+| `setpoint_expiry` | 6 of 6 |
+| `power_tolerance` | 1 of 1 |
+| `saved_in_time` | 2 of 8 |
+| `position_identity` | 8 of 8 |
+| `metered_energy` | 5 of 40, none of them among the first 8 |
+| `restart_counts_energy_once` | 5 of 8 |
+| `records_survive_disk_loss` | 2 of 8 |
+| `superseded_setpoint` | 2 of 8 |
+
+The former mutant of `exact_sum` added 1 to lane 0. It broke other rules in 6 of 6 runs, and never this one: the fleet delivered no power, apparently because no node adopts such a total.
+It now changes a lane that only the status reads.

@@ -79,7 +79,7 @@ Each revision of 2,500 links takes 0.7 s more to derive.
 
 ## Open
 
-- No real run of 200 and 200 has stayed in tolerance throughout. Two more, whose batteries timed out on a starved host, were outside for 36 and 57 s.
+- On a busy host, real runs [leave the tolerance](growth-on-real-processes.md) while the new sites start to balance. Two, whose batteries timed out on a starved host, were outside for 36 and 57 s.
 - A new site is listed as without a working battery for its first seconds.
 - A clearing does not survive the closing of a link. Its transfer goes to the pool, which can exceed the 5 kWh of an undisturbed interval.
 - The simulator's checkers assume the first links, so its campaign draws only relinks that change no component.
