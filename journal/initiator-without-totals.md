@@ -8,8 +8,8 @@ so a successor's epochs waited for its offer for ever. Any site or gateway behin
 
 ## Design
 
-- The initiator states that its totals are overdue. Any other gateway's term then outranks its own, and the gateways start one after a random delay. It keeps renewing its last
-  result meanwhile, so a fleet with one gateway loses nothing.
+- The initiator states that its totals are overdue. Any other gateway's term then outranks its own, and the gateways start one after a random delay. Meanwhile it renews its last
+  result only if it is a quorum by itself, so a fleet with one gateway loses nothing. Otherwise [the successor renews it](bugs/overdue-initiator-keeps-renewing.md).
 - They are overdue when no child has sent a sum for 8 s and for three epochs, when there has been no total for 50 s, or when the last result can no longer be renewed.
 - A successor waits twice as long for its first sum as its predecessor has needed or waited.
 - An epoch of the current term resets a link that lacks the peer's offer although the peer has acknowledged a datagram that was sent 2 s later. That does not apply behind a standing queue.

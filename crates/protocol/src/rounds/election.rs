@@ -94,6 +94,11 @@ impl Election {
         self.current.map(|priority| priority.rank)
     }
 
+    /// Whether this node is the initiator, and its newest announcement has asked the other gateways to take over.
+    pub fn has_announced_overdue_total(&self) -> bool {
+        self.own_epoch.is_some() && (self.current).is_some_and(|own| own.is_total_overdue)
+    }
+
     fn get_live_priority(&self, now: Instant) -> Option<Priority> {
         self.current
             .filter(|_| self.own_epoch.is_some() || now < self.stale_at)

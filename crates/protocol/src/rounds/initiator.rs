@@ -155,14 +155,16 @@ impl Rounds {
         stated
     }
 
-    /// Whether this gateway and those that have answered it within a period and a reply are a quorum.
+    /// Whether this gateway and those that have answered it within a period and a reply are a quorum. After an overdue
+    /// total, no other gateway counts: it starts a term of its own, whose announcements may not arrive here.
     fn hears_majority(&self, context: &Context, links: &[LinkActivity], period: Duration) -> bool {
         let (now, parameters) = (context.now, context.parameters);
         let period = (context.command.get_newest_lease())
             .map_or(period, |held| held.timing.period.max(period));
         let since =
             (now - period - (context.get_reply_timeout)()).max(self.election.get_overdue_time());
-        let peers = links.iter().filter(|link| link.heard_until >= since);
+        let is_replaced = self.election.has_announced_overdue_total();
+        let peers = (links.iter()).filter(|link| link.heard_until >= since && !is_replaced);
         let gateways = GatewaySet::from_iter(peers.map(|link| link.peer).chain([self.id]));
         self.id.is_gateway() && (context.command.flood).has_quorum(now, gateways, parameters)
     }

@@ -267,6 +267,10 @@ fn known_issue_crash_while_another_site_is_slow() {
 /// Acknowledgements are shorter, and sums and announcements longer.
 const BLACK_HOLE_LENGTH: usize = 200;
 
+fn list_gateway_links() -> [(NodeId, NodeId); 3] {
+    [[0, 1], [0, 2], [1, 2]].map(|indexes| indexes.map(NodeId::from_gateway_index).into())
+}
+
 fn get_initiator_index(network: &Network) -> usize {
     let initiator = network.hosts[0].observer.round.unwrap().initiator.unwrap();
     6 + usize::from(initiator.get_gateway_index().unwrap())
@@ -277,15 +281,11 @@ fn initiator_that_is_heard_but_gets_no_sums_is_replaced() {
     // Only a gateway that hears the others directly renews a result until its successor has one.
     for (has_gateway_links, recovery_time_s) in [(true, 0.0), (false, 10.0)] {
         let mut manifest = build_complete_manifest(3);
-        let gateway_links = [(0, 1), (0, 2), (1, 2)]
-            .into_iter()
-            .filter(|_| has_gateway_links);
-        manifest.links.extend(gateway_links.map(|(first, second)| {
-            (
-                NodeId::from_gateway_index(first),
-                NodeId::from_gateway_index(second),
-            )
-        }));
+        (manifest.links).extend(
+            list_gateway_links()
+                .into_iter()
+                .filter(|_| has_gateway_links),
+        );
         let mut network = start_fleet(manifest, [0.0; 6]);
         let index = get_initiator_index(&network);
         network.machines[index].max_datagram_lengths[1] = Some(BLACK_HOLE_LENGTH);
@@ -295,6 +295,27 @@ fn initiator_that_is_heard_but_gets_no_sums_is_replaced() {
             network.assert_power(0..6, COMMAND_W);
         }
         assert_ne!(get_initiator_index(&network), index);
+    }
+}
+
+/// The initiator hears the other gateways' acknowledgements, but not its successor's announcements.
+#[test]
+fn replaced_initiator_stops_renewing_for_the_sites_that_only_it_reaches() {
+    for phase_s in [0.0, 0.15, 0.3, 0.45, 0.6] {
+        let mut manifest = build_complete_manifest(3);
+        manifest.links.extend(list_gateway_links());
+        let mut network = start_fleet(manifest, [0.0; 6]);
+        network.run_for(phase_s);
+        let index = get_initiator_index(&network);
+        network.machines[index].max_datagram_lengths[1] = Some(BLACK_HOLE_LENGTH);
+        network.run_for(3.0);
+        for site_index in 0..3 {
+            for peer_index in (3..9).filter(|peer_index| *peer_index != index) {
+                (network.blocked).extend([(site_index, peer_index), (peer_index, site_index)]);
+            }
+        }
+        assert_range_holds_after_transient(&mut network, 0);
+        network.assert_power(3..6, COMMAND_W);
     }
 }
 
