@@ -97,3 +97,5 @@ The initiating gateway's status shows a result before it is leased, unless it om
 Each epoch starts from fresh inputs, so nothing drifts and nothing needs a disk. A site uses only a result that counts it. The proof spreads with the announcement, and a site that has reported its sum keeps its previous lease while the proof is late. It joins no epoch that can have started before its own process did, so it is never counted twice. It declines an epoch whose announcement it cannot verify, so the others finish without a node that lacks a gateway's new key.
 
 A node follows the best initiator whose epochs keep arriving: a gateway before a site, then one whose result has a gateway majority, then one whose result has more sites. When an epoch is 150 ms overdue, or more on slow links, a gateway takes over, and 200 to 400 ms later a site, so islands keep balancing. Until it has a result, a gateway renews its predecessor's lease if a majority of the gateways answers it directly. Otherwise the fleet of a slow mesh idles for a few seconds.
+
+An initiator states that its totals are overdue if no child has sent a sum for 8 s and three epochs, if it has had no total for 50 s, or if it can no longer renew its result. Any other gateway's term then outranks it, and the successor waits twice as long for its first sum.

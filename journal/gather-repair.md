@@ -141,8 +141,9 @@ omitted from a request, under bursts of loss, or in an epoch that is a round tri
 | Event | Effect |
 |---|---|
 | A link goes down | It is reset in the epochs that lack the peer's offer or sum |
-| An epoch starts within 1.1 s | Its reset carries the announcement, so that a peer that still receives stops at its takeover |
-| It stays down for 1.1 s, or the peer restarts | It is also reset in the epochs that lack an acknowledgement |
+| The peer has acknowledged a datagram from 2 s after the epoch's start, but has sent no offer | The link is reset in that epoch, except behind a queue |
+| An epoch starts within 1.1 s of a link going down | Its reset carries the announcement, so that a peer that still receives stops at its takeover |
+| A link stays down for 1.1 s, or the peer restarts | It is also reset in the epochs that lack an acknowledgement |
 | A link has lost 4 datagrams in a row, or worked one way only | For 60 s, the node has its offers acknowledged and polls its children |
 | A node loses its parent and has no lower neighbor | It rises, and from the second rise tells every neighbor. It reports nothing while a child is not above it |
 | One counted link remains, although another is up | The node withdraws from the epoch, because that peer would learn its input |
