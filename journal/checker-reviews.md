@@ -512,3 +512,54 @@ environment variable, and the steady scenario lasted 100 s. Without a mutant, no
 
 The former mutant of `exact_sum` added 1 to lane 0. It broke other rules in 6 of 6 runs, and never this one: the fleet delivered no power, apparently because no node adopts such a total.
 It now changes a lane that only the status reads.
+
+## From `25d023aa` to `181978af`
+
+A model that wrote none of these changes read them. It ran only what the tables say.
+
+### What recorded stalls excuse
+
+Twelve sites followed a constant command for 40 s on real processes. Defects were then written into each run's traces, at 12 times each.
+
+| Host | Runs | Excused time | An error of 20% for 0.5 s fails `no_swing` | A status of 0 W fails | An error for 11 s fails the deadline |
+|---|---|---|---|---|---|
+| Four reserved cores | 4 | 0% | 48 of 48 | 48 of 48 | 48 of 48 |
+| 18 cores, at a load average of up to about 85 | 1 | 0% | 12 | 12 | 12 |
+| | 1 | 22% | 10 | 8 | 12 |
+| | 1 | 43% | 6 | 6 | 12 |
+| | 1 | 72% | 1 | 1 | 12 |
+
+So a busy host made `no_swing` and the status's power into checks that could hardly fail, and the report showed no core's stalls. None of the eight runs needed the excuse.
+The checker now judges the three rules without stalls first. The report gives the excused share and the rules that needed it. Above 50%, those rules and P1 are `not-applicable`
+instead of `pass`, which leaves the exit code 0. Below that, a brief defect can still pass, as the table shows.
+
+### Checkers and tests
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `superseded_setpoint` lets a plain setpoint follow an offset | **Looser**, and right | An offset never replaces a plain setpoint. The rule does not forbid the return of an offset after the hold that displaced it has ended. Only the ranks prevent that |
+| `setpoint_followed` excuses an offset after a return to a plain setpoint | **Looser**, and accepted | It reads the first site alone, and any plain setpoint. The other rules still judge that setpoint |
+| The first rollover in an outage | As strict | The former case remains an expected failure, for a register that is declared wide |
+| A repair avoids former links | As strict, in two parts | The unit test passes the former links itself, and another reads them from the log. Neither runs `fleet relink --repair` twice |
+| The key shares of a stopped site | Stricter | The removal must be refused. The expected failure is only renamed |
+| The hostile audit adds trials | As strict | It still needs 30 isolated targets, and every trial that finds the level counts. The test has the default seed again |
+| The stored figure's control | Stricter | It passes through the figure's estimator again |
+| The flipped price | Stricter | The damaged gateway now leads, and the assertions are the same. Its author's planted defect was not repeated |
+| Envelopes that grow add a deadline of P2 | Stricter | No earlier deadline ends, and a limit that cuts nothing restarts none |
+| `exact_sum` accepts withheld powers | **Looser**, and accepted | Only the exact marker in all five lanes passes, and it publishes no wrong figure |
+| The expected failure of a fault's cost has other seeds | As strict, as an expected failure | It stops at the first failing seed. No test runs seeds 1 to 3, which passed without a fix |
+
+### Attempts to break the product
+
+| Change | Attempt, in simulation | Result |
+|---|---|---|
+| An initiator without totals is replaced | Sites that reach only that initiator | **Two terms delivered the same shares for 48 s.** [Fixed](bugs/overdue-initiator-keeps-renewing.md) |
+| | Six rings of 20 to 100 sites whose results are 8 to 30 s old, for 320 s | Each kept the first initiator that had a result |
+| A lapsed hold resumes | Its gateway is killed, wiped, paused or cut off, and misses a setpoint or a stop; 2% and 20% loss | In 160 runs no hold returned, and no rule broke |
+| One site's recent plan resumes the zones | 28 blackouts after which only paused or cut-off sites have a plan | No limit was exceeded. Each run waited out the stop times, so none tested the edge of the 5 s |
+| Sites keep a displaced term's offers | 216 short faults of the gateways and 8 of 30 sites, with reversals, a zone or a cap | 13 fewer runs break `lost_share`, and no run breaks a further rule |
+| The ramp slows after late writes | Read only | It changes the values of masked lanes, and neither a datagram's length nor its time |
+| The meter's returns, resets and declared width | Read only | No wrong answer found |
+
+With and without the displaced term's offers, a reversal during those faults broke `survivors_follow` in about 20 of 24 runs with a zone, in 11 with a cap, and in none without either. The one report that was read
+missed the share by 2%. The cause was not traced, and may be the checker's.
