@@ -98,4 +98,4 @@ Each epoch starts from fresh inputs, so nothing drifts and nothing needs a disk.
 
 A node follows the best initiator whose epochs keep arriving: a gateway before a site, then one whose result has a gateway majority, then one whose result has more sites. When an epoch is 150 ms overdue, or more on slow links, a gateway takes over, and 200 to 400 ms later a site, so islands keep balancing. Until it has a result, a gateway renews its predecessor's lease if a majority of the gateways answers it directly. Otherwise the fleet of a slow mesh idles for a few seconds.
 
-An initiator states that its totals are overdue if no child has sent a sum for 8 s and three epochs, if it has had no total for 50 s, or if it can no longer renew its result. Any other gateway's term then outranks it, and the successor waits twice as long for its first sum.
+An initiator states that its totals are overdue if no child has sent a sum for 8 s and three epochs, if it has had no total for 50 s, or if it can no longer renew its result. Any other gateway's term then outranks it, and the successor waits twice as long for its first sum. An initiator that has announced an overdue total stops renewing, unless it is a gateway majority by itself.
