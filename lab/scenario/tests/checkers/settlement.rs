@@ -405,3 +405,21 @@ fn reset_is_hidden_only_if_the_register_regains_its_value_before_a_disk_is_lost(
         assert_meter_verdict(&faults, [0, 100, error_wh], expected);
     }
 }
+
+#[test]
+fn site_that_is_killed_in_a_pause_loses_the_readings_since_its_last_store_before_the_pause() {
+    use FaultAction::{Kill, MeterReset, Pause};
+    for (kill_s, error_wh, expected) in [
+        (16.0, -1_200, Verdict::Pass),
+        (16.0, -1_300, Verdict::Fail),
+        (18.0, -700, Verdict::Pass),
+        (18.0, -800, Verdict::Fail),
+    ] {
+        let faults = [
+            (Pause, 13.0, 4.0),
+            (MeterReset, 14.0, 1.0),
+            (Kill, kill_s, 1.0),
+        ];
+        assert_meter_verdict(&faults, [0, 100, error_wh], expected);
+    }
+}

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 /// A site's view of an interval boundary may be off by this much, and its last reading this old.
 pub(super) const BOUNDARY_ERROR_S: f64 = 1.5;
-/// A site stores its registers at least this often.
+/// A running site stores its registers at least this often.
 const STORE_PERIOD_S: f64 = 10.0;
 /// A restarted site has the gateways' time this long after it is connected.
 const TIME_ACQUISITION_S: f64 = 5.0;
@@ -89,6 +89,21 @@ fn find_acknowledged_end_s(run: &Run, site_index: usize, time_s: f64) -> f64 {
         .fold(0.0, f64::max)
 }
 
+/// Returns `time_s`, or the start of the pauses that last until then. A paused site stores no registers.
+fn find_last_running_s(run: &Run, site_index: usize, time_s: f64) -> f64 {
+    let id = run.scenario.sites[site_index].id;
+    let mut running_s = time_s;
+    while let Some(pause) = run.traces.faults.iter().find(|fault| {
+        fault.action == Pause
+            && fault.nodes.contains(&id)
+            && fault.time_s < running_s
+            && fault.get_end_s() >= running_s
+    }) {
+        running_s = pause.time_s;
+    }
+    running_s
+}
+
 /// A restarted site dates no reading before it has the gateways' time.
 fn find_connection_s(run: &Run, site_index: usize, restart_s: f64) -> f64 {
     (run.topology
@@ -131,7 +146,8 @@ impl<'a> Meters<'a> {
                     site_faults.reading_gaps.push(gap);
                 } else if fault.action.is_kill() {
                     let end_s = find_connection_s(run, index, period.end);
-                    (site_faults.reading_gaps).push(period.start - STORE_PERIOD_S..end_s);
+                    let start_s = find_last_running_s(run, index, period.start) - STORE_PERIOD_S;
+                    site_faults.reading_gaps.push(start_s..end_s);
                 } else if !period.is_empty() {
                     site_faults.reading_gaps.push(period.clone());
                 }
