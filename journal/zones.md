@@ -102,7 +102,7 @@ Each failing scenario ran again without its zones. That redraws the losses and c
 | `no_swing` | 81 | 83 | 55, 33 |
 | `power_tolerance` | 40 | 75 | 40, 9 |
 | `truthful_status` | 30 | 37 | 22, 3 |
-| `metered_energy` | 9 | 4, of which 2 also break `restart_counts_energy_once`. With the meter's fixes, only 47000048 still fails | 2, 1 |
+| `metered_energy` | 9 | 4, of which 2 also break `restart_counts_energy_once`. With the meter's fixes, only 47000048 failed, by [an error of the checker](bugs/kill-in-a-pause-after-a-meter-reset.md) | 2, 1 |
 | `islands_idle` | 2 | 3 | 1, 0 |
 
 | Class | Evidence | Outcome |
