@@ -238,3 +238,40 @@ fn known_issue_island_that_rejoins_just_before_an_announcement() {
         assert_island_rejoins_within_tolerance(seed, 7.52);
     }
 }
+
+/// Half of 40 balancing sites restart, four per second. A site that has had one link left withdraws from an epoch whose
+/// total has counted it, once another link is up. It gets no proof and stops, while the others rely on its power.
+#[test]
+#[should_panic(expected = "expected 0.99..1.01")]
+fn known_issue_site_with_one_link_keeps_its_power_when_its_neighbors_restart() {
+    const SEED: u64 = 48;
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: 40,
+        seed: SEED,
+        settings: Settings {
+            duration_s: 22.0,
+            loss_percent: 0.0,
+            settlement_interval_s: 30,
+            ..Settings::default()
+        },
+        pattern: SetpointPattern::Constant,
+        peak_mw: Some(1.8),
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    scenario.faults = Vec::from_iter((0..5).map(|index| {
+        let nodes = Vec::from_iter((20 + 4 * index..24 + 4 * index).map(NodeId));
+        Fault {
+            duration_s: Some(15.0 + f64::from(index)),
+            ..build_fault(0.0, FaultAction::KillWithBattery, nodes)
+        }
+    }));
+    let options = SimulationOptions {
+        seed: SEED,
+        ..SimulationOptions::default()
+    };
+    let outcome = Simulation::new(&scenario, options).unwrap().finish();
+    let rows = (outcome.traces.power.iter()).filter(|row| row.time_s >= 15.0);
+    let shares = Vec::from_iter(rows.map(|row| row.total_power_w / 1.8e6));
+    assert_shares_within(&shares, 0.99..1.01);
+}
