@@ -278,8 +278,11 @@ impl Rounds {
         if (context.command).handle_lease(context.now, origin, lease, Some(report)) {
             context.counters.results_adopted += 1;
             // The previous term must see that this site has left, even if it returns before being missed.
-            if previous.is_some_and(|previous| previous.result_id.rank != result_id.rank) {
+            if let Some(previous) = previous.filter(|held| held.result_id.rank != result_id.rank) {
                 self.membership_tag = None;
+                if previous.has_quorum {
+                    (self.epochs).keep_displaced_offers(previous.result_id, previous.times.end);
+                }
             }
             self.counted_digests
                 .retain(|digest| *digest != result.membership_digest);
@@ -302,10 +305,10 @@ impl Rounds {
                 .filter(|id| id.rank == result_id.rank)
                 .unwrap_or(result_id);
             if result_id.rank.is_gateway_term() {
-                self.epochs.close_before(oldest_id);
+                self.epochs.close_before(context.now, oldest_id);
             } else {
                 // A site's term may be a false alarm, after which a gateway's result still counts this node.
-                self.epochs.retain(|epoch| {
+                self.epochs.retain(context.now, |epoch| {
                     epoch.id.rank != oldest_id.rank || epoch.id.sequence >= oldest_id.sequence
                 });
             }

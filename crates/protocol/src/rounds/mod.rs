@@ -333,7 +333,7 @@ impl Rounds {
             }
             let lease_rank = (context.command.get_newest_lease()).map(|held| held.result_id.rank);
             // A site's term may be a false alarm, after which a gateway's result still counts this node.
-            self.epochs.retain(|epoch| {
+            self.epochs.retain(now, |epoch| {
                 let rank = epoch.id.rank;
                 rank == id.rank
                     || Some(rank) == lease_rank

@@ -35,6 +35,8 @@ pub struct OpenEpochs {
     /// Newest first. They outlive their epochs, since later epochs may announce the same result.
     confirmations: VecDeque<Confirmation>,
     unsent_declines: Vec<(usize, EpochId)>,
+    /// The result of the last lease of a term that another has replaced, and the end of that lease.
+    displaced_lease: Option<(EpochId, Instant)>,
 }
 
 impl OpenEpochs {
@@ -70,13 +72,32 @@ impl OpenEpochs {
         self.epochs.iter_mut().filter(|epoch| !epoch.is_detached)
     }
 
-    pub fn retain(&mut self, is_kept: impl FnMut(&OpenEpoch) -> bool) {
-        self.epochs.retain(is_kept);
+    /// Keeps the offers of `result_id` and of its term's later epochs until `lease_end`. An initiator that has only
+    /// stalled resumes with such a result, and a site without its offer would count as omitted and go to 0 W.
+    pub fn keep_displaced_offers(&mut self, result_id: EpochId, lease_end: Instant) {
+        self.displaced_lease = Some((result_id, lease_end));
+    }
+
+    /// Closes the other epochs, or only detaches those of [`Self::keep_displaced_offers`].
+    pub fn retain(&mut self, now: Instant, mut is_kept: impl FnMut(&OpenEpoch) -> bool) {
+        let displaced = self.displaced_lease.filter(|(_, end)| now < *end);
+        self.epochs.retain_mut(|epoch| {
+            if is_kept(epoch) {
+                return true;
+            }
+            epoch.is_detached = true;
+            displaced
+                .is_some_and(|(id, _)| id.rank == epoch.id.rank && id.sequence <= epoch.id.sequence)
+        });
     }
 
     /// Closes every epoch that was joined before `id`.
-    pub fn close_before(&mut self, id: EpochId) {
-        self.epochs.drain(..self.find_index(id).unwrap_or(0));
+    pub fn close_before(&mut self, now: Instant, id: EpochId) {
+        let mut is_reached = self.find_index(id).is_none();
+        self.retain(now, |epoch| {
+            is_reached |= epoch.id == id;
+            is_reached
+        });
     }
 
     /// Takes the peers by link index, whose number never falls. The open gathers do not count an added link.

@@ -335,7 +335,7 @@ fn encode_later_offer(site: &Site, base_level: Level, lane_count: usize) -> Vec<
 fn site_forwards_a_field_and_masks_lanes_of_a_later_level() {
     let mut site = Site::start();
     site.now += PERIOD;
-    site.rounds.epochs.retain(|_| false);
+    site.rounds.epochs.retain(Instant::default(), |_| false);
     let bytes = encode_later_offer(&site, Level::FIRST, MAX_LANE_COUNT);
     let Ok(Frame::Epoch(offer)) = Frame::decode(&mut &bytes[..]) else {
         panic!("the offer is no epoch frame");
