@@ -25,7 +25,7 @@ pub enum SiteState {
     Drained,
     /// Drained, but no reading has shown the battery idle.
     UnmeteredDrained,
-    /// A neighbor's report of a site whose battery had no watchdog, under local control or before its first entry into service.
+    /// A neighbor's report of a site whose battery had no watchdog, under local control or since the site's start.
     OfflineUncontrolled,
 }
 

@@ -351,9 +351,10 @@ impl Service for MembershipService {
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
         if self.outbox.is_empty() {
             let shared = *self.shared_state.lock_state();
-            let lacks_watchdog = self.has_read_battery && shared.watchdog_timeout_s.is_none();
+            let has_watchdog =
+                (self.has_read_battery).then_some(shared.watchdog_timeout_s.is_some());
             if (self.state).update_drain(now, shared.is_drained, !shared.is_active)
-                | (self.state).update_watchdog(now, lacks_watchdog)
+                | (self.state).update_watchdog(now, has_watchdog)
             {
                 self.queue_notices();
             }

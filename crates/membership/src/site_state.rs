@@ -17,10 +17,10 @@ pub(super) struct SiteStateTracker {
     has_reading: bool,
     /// Whether the battery was idle at its newest reading, and has not been dispatched since.
     is_idle: bool,
-    has_entered_service: bool,
+    has_had_watchdog: bool,
     /// As of the newest reading.
     is_under_local_control: bool,
-    /// Whether the battery has no watchdog, and is under local control or has not entered service in this process.
+    /// Whether the battery has no watchdog, and is under local control or has had none in this process.
     is_uncontrolled: bool,
     drain_started_at: Option<Instant>,
     service_changed_at: Option<Instant>,
@@ -33,7 +33,6 @@ impl SiteStateTracker {
         if self.is_in_service != report.is_in_service || self.service_changed_at.is_none() {
             (self.is_in_service, self.service_changed_at) = (report.is_in_service, Some(now));
         }
-        self.has_entered_service |= report.is_in_service;
         self.is_drain_recent(now)
     }
 
@@ -44,11 +43,12 @@ impl SiteStateTracker {
     /// Returns whether the neighbors are due a notice. The loss of a watchdog changes no round's totals, so the
     /// gateways may not learn of it before the site stops.
     ///
-    /// A battery that ignores its setpoint changes `is_in_service` and `lacks_watchdog` at a time that depends on its
-    /// charge level, so neither may cause a notice by itself.
-    pub fn update_watchdog(&mut self, now: Instant, lacks_watchdog: bool) -> bool {
+    /// The charge level decides when a battery that ignores its setpoint loses its watchdog, and when one that has
+    /// inherited power enters service, so neither may cause a notice. `has_watchdog` is `None` before the first reading.
+    pub fn update_watchdog(&mut self, now: Instant, has_watchdog: Option<bool>) -> bool {
+        self.has_had_watchdog |= has_watchdog == Some(true);
         let is_uncontrolled =
-            lacks_watchdog && (self.is_under_local_control || !self.has_entered_service);
+            has_watchdog == Some(false) && (self.is_under_local_control || !self.has_had_watchdog);
         std::mem::replace(&mut self.is_uncontrolled, is_uncontrolled) != is_uncontrolled
             && !self.is_drain_recent(now)
     }

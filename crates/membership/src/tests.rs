@@ -432,6 +432,22 @@ fn battery_that_ignores_its_setpoint_causes_no_notice() {
     assert_eq!(count_sent_bytes(true), count_sent_bytes(false));
 }
 
+/// A full or an empty battery ends the power that its site has inherited, which then enters service.
+#[test]
+fn battery_without_a_watchdog_causes_no_notice_by_entering_service() {
+    let count_sent_bytes = |enters_service: bool| {
+        let mut mesh = Mesh::new(20, 2);
+        let id = NodeId(5);
+        mesh.nodes.get_mut(&id).unwrap().is_in_service = false;
+        mesh.deliver_event(id, ServiceEvent::Battery(Some(Default::default())));
+        mesh.advance_time(10_000);
+        mesh.nodes.get_mut(&id).unwrap().is_in_service = enters_service;
+        mesh.advance_time(2_000);
+        mesh.nodes[&id].sent_byte_count
+    };
+    assert_eq!(count_sent_bytes(true), count_sent_bytes(false));
+}
+
 #[test]
 fn settlement_progress_is_counted_and_minimized() {
     let mut mesh = Mesh::new(40, 2);

@@ -17,3 +17,4 @@ mod watchdog;
 
 pub use process::{SiteOptions, call_driver_on_panic, run_site};
 pub use settings::{OwnerSettings, SettingsChange, read_owner_limits};
+pub use watchdog::compute_watchdog_timeout;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 /// Returns `None` if the battery may keep its power. A poll without a reading leaves `previous` in force.
 /// A battery that does not follow its setpoints, as under local control, obeys no watchdog either.
-pub(crate) fn compute_watchdog_timeout(
+pub fn compute_watchdog_timeout(
     previous: Option<Duration>,
     condition: BatteryCondition,
     status: &DeviceStatus,

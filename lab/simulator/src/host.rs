@@ -511,6 +511,7 @@ impl Host {
             self.audit
                 .check_setpoint(self.id, now, &status, world, environment.audit);
         }
+        process.update_watchdog_timeout(local_now);
         (self.audit).collect_events(self.id, time_s, environment.audit);
         if !self.liar.lies.is_empty() {
             (environment.audit).exempt_epochs(self.liar.take_falsified_epochs());
@@ -539,16 +540,6 @@ impl Host {
             let saved_interval = ledger.settlement.get_saved_interval();
             (process.membership.get_state_handle())
                 .set_saved_interval(saved_interval.map(u64::from));
-            let node = &mut process.event_loop.node;
-            if node.get_manifest().parameters.has_zones
-                && let Some(device) = node
-                    .get_controller_mut()
-                    .map(|controller| controller.get_device())
-            {
-                let timeout = (device.get_revert_window())
-                    .map(|window| window.latest + device.get_stop_time());
-                (process.membership.get_state_handle()).set_watchdog_timeout(timeout);
-            }
         }
         if let Role::Gateway(gateway, _) = &mut process.role {
             let wall_time = self.clock.read(now, world.time_base).wall_time;

@@ -61,6 +61,8 @@ pub struct DriverState {
     requested_poll_time: Option<Instant>,
     /// The response to a request starts a pass of its own.
     response: Option<BatteryEvent>,
+    /// Whether the battery operates, by a response that the process has taken in this pass.
+    pub is_operating: Option<bool>,
 }
 
 impl DriverState {
@@ -86,7 +88,9 @@ pub struct SimulatedBattery<'a> {
 
 impl Battery for SimulatedBattery<'_> {
     fn poll_event(&mut self, _local_now: Instant) -> Option<BatteryEvent> {
-        self.driver.response.take()
+        let BatteryEvent::Reading(reading) = self.driver.response.take()?;
+        self.driver.is_operating = Some(reading.is_some_and(|reading| reading.is_operating));
+        Some(BatteryEvent::Reading(reading))
     }
 
     fn send_requests(

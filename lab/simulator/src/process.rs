@@ -7,6 +7,7 @@ use crate::ledger::LedgerService;
 use crate::peripherals::{DriverState, SimulatedMachine};
 use crate::world::World;
 use nexbridge_audit::{AuditService, Executor};
+use nexbridge_battery::DeviceStatus;
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_gateway::view::FleetView;
 use nexbridge_membership::MembershipService;
@@ -14,6 +15,7 @@ use nexbridge_node::{EventLoop, Machine};
 use nexbridge_protocol::Node;
 use nexbridge_settlement::ClearingTimes;
 use nexbridge_settlement::gateway::{LinkedPool, PeerLinks, Pool};
+use nexbridge_site::compute_watchdog_timeout;
 use nexbridge_types::{Instant, NodeManifest, SecretKey};
 use nexbridge_zones::ZoneService;
 use rand::{Rng, SeedableRng};
@@ -40,6 +42,7 @@ pub struct Process {
     pub commands: Option<Box<CommandServices>>,
     /// The local time at which the process next does the work of its other threads.
     pub next_background_poll_at: Instant,
+    watchdog_timeout: Option<Duration>,
 }
 
 impl Process {
@@ -163,6 +166,29 @@ impl Process {
             role,
             membership,
             next_background_poll_at: local_now,
+            watchdog_timeout: None,
         }
+    }
+
+    /// Must follow each pass. Like a real site, it reports the watchdog after each poll of the battery.
+    pub fn update_watchdog_timeout(&mut self, local_now: Instant) {
+        let controller = self.event_loop.node.get_controller_mut();
+        let Some((is_operating, controller)) = self.driver.is_operating.take().zip(controller)
+        else {
+            return;
+        };
+        let device = controller.get_device();
+        let status = DeviceStatus {
+            problem: (!is_operating).then(|| "the battery does not operate".to_owned()),
+            watchdog: device.get_revert_window().map(|window| window.latest),
+            ..DeviceStatus::default()
+        };
+        self.watchdog_timeout = compute_watchdog_timeout(
+            self.watchdog_timeout,
+            device.get_condition(local_now),
+            &status,
+            device.get_stop_time(),
+        );
+        (self.membership.get_state_handle()).set_watchdog_timeout(self.watchdog_timeout);
     }
 }
