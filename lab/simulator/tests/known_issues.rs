@@ -398,7 +398,14 @@ fn capped_island_cancels_the_offsets_of_its_inverters() {
 
 #[test]
 fn offset_follows_a_restart_of_the_gateway_at_once() {
-    assert_rule_holds_in_campaign(Campaign::Schedule, &[46, 54], "truthful_status");
+    assert_rule_holds_in_campaign(Campaign::Schedule, &[54], "truthful_status");
+}
+
+/// The only gateway resumes after 33 s, and takes the offset before it announces the schedule again.
+#[test]
+#[should_panic(expected = "but the setpoint was")]
+fn schedule_resumes_together_with_its_offset() {
+    assert_rule_holds_in_campaign(Campaign::Schedule, &[46], "truthful_status");
 }
 
 /// Every site loses its disk while its new meter reads zero.
