@@ -2,7 +2,7 @@
 //!
 //! Exit codes: 0 for success, 1 for a failed check, 2 for bad input or any other error.
 
-#[macro_use(println)]
+#[macro_use(eprintln, println)]
 extern crate nexbridged;
 
 mod battery;

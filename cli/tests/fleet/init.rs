@@ -177,6 +177,16 @@ fn closed_output_pipe_ends_a_command_without_a_message() {
 }
 
 #[test]
+fn closed_error_pipe_does_not_change_the_exit_code() {
+    let (errors, _peer) = UnixStream::pair().unwrap();
+    errors.shutdown(Shutdown::Write).unwrap();
+    let fleet = TestFleet::create_empty();
+    let mut command = fleet.build_command("fleet check");
+    let status = command.stderr(OwnedFd::from(errors)).status().unwrap();
+    assert_eq!(status.code(), Some(2));
+}
+
+#[test]
 fn operator_key_replaces_the_generated_one_and_prices_are_in_currency_units() {
     let key = "ab".repeat(32);
     let fleet = TestFleet::create(3, &format!("--operator-key {key} --price-per-kwh -0.015"));

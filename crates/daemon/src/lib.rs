@@ -2,7 +2,7 @@
 //!
 //! Exit codes: 0 for success, 1 for a failed check, 2 for bad input or any other error.
 
-// It comes first, so that its `println!` is in scope in the other modules.
+// It comes first, so that its macros are in scope in the other modules.
 #[macro_use]
 pub mod output;
 

@@ -35,12 +35,15 @@ impl Write for StandardOutput {
 pub fn write_line(line: std::fmt::Arguments) {
     if let Err(error) = writeln!(StandardOutput, "{line}") {
         // The exit would discard a queued log line.
-        drop(writeln!(
-            io::stderr(),
+        write_error_line(format_args!(
             "error: cannot write to standard output: {error}"
         ));
         std::process::exit(2);
     }
+}
+
+pub fn write_error_line(line: std::fmt::Arguments) {
+    drop(writeln!(io::stderr(), "{line}"));
 }
 
 /// Replaces the standard macro, which panics if the write fails.
@@ -51,5 +54,13 @@ macro_rules! println {
     };
     ($($argument:tt)*) => {
         $crate::output::write_line(format_args!($($argument)*))
+    };
+}
+
+/// Replaces the standard macro, which panics if the write fails. A lost warning must not end a command.
+#[macro_export]
+macro_rules! eprintln {
+    ($($argument:tt)*) => {
+        $crate::output::write_error_line(format_args!($($argument)*))
     };
 }
