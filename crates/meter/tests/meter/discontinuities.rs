@@ -436,3 +436,38 @@ fn unobserved_rollover_is_exact_although_a_reset_fits_the_level_too() {
         [35_536, 0]
     );
 }
+
+/// A pulse between two power readings moves 7 Wh. A register that restarts at 7 Wh gives the same readings.
+#[test]
+#[should_panic(expected = "left: [0, 0]")]
+fn known_issue_few_wh_after_zeros_when_a_pulse_follows_a_reset() {
+    let readings = [
+        (0, 0, [360, 0]),
+        (1, 0, [0, 0]),
+        (2, 0, [0, 0]),
+        (3, -300, [0, 7]),
+    ];
+    assert_eq!(measure_registers_wh(readings), [0, 7]);
+}
+
+/// The count from zero passes the former value while the power register is late, and is taken for that value's return.
+#[test]
+#[should_panic(expected = "left: [7, 0]")]
+fn known_issue_few_wh_after_zeros_when_a_new_meter_is_reset() {
+    let values_wh = [[19, 2], [0, 0], [0, 0], [6, 0], [16, 0], [26, 0]];
+    let readings = (0..).zip(values_wh).map(|(second, wh)| (second, -600, wh));
+    assert_eq!(measure_registers_wh(readings), [26, 0]);
+}
+
+/// The battery is idle, and the register returns to its value. The noise of the power readings explains a count from zero.
+#[test]
+#[should_panic(expected = "left: [0, 2]")]
+fn known_issue_few_wh_after_zeros_when_the_power_is_noisy() {
+    let readings = [
+        (0, 0, [0, 2]),
+        (1, 300, [0, 0]),
+        (2, -4_500, [0, 0]),
+        (3, 8_000, [0, 2]),
+    ];
+    assert_eq!(measure_registers_wh(readings), [0, 0]);
+}
