@@ -79,3 +79,25 @@ fn overdue_offer_resets_its_link_only_once_two_others_mask_the_input() {
     }
     assert!(gather.has_reported());
 }
+
+#[test]
+fn node_with_one_link_withdraws_for_a_second_live_link_only_before_its_report() {
+    for (has_parent_offer, expected_links) in [(false, 0b00), (true, 0b01)] {
+        let mut rng = ChaCha8Rng::seed_from_u64(0);
+        let build_live_links = |up| LinkSets {
+            link_count: 3,
+            live: up,
+            ..build_link_sets(up, 0)
+        };
+        let mut parent = Gather::<1>::new(&[1], build_link_sets(1, 0), true, &mut rng);
+        let mut child = Gather::<1>::new(&[1], build_live_links(0b001), false, &mut rng);
+        if has_parent_offer {
+            child.handle_message(0, &parent.poll_message(0).unwrap());
+            parent.handle_message(0, &child.poll_message(0).unwrap());
+            assert_eq!(parent.get_total(), Some([2]));
+        }
+        child.handle_link_failure(2, build_live_links(0b011));
+        assert_eq!(child.get_counted_links(), expected_links);
+        assert_eq!(child.has_reported(), has_parent_offer);
+    }
+}

@@ -229,21 +229,19 @@ fn balancing_island_rejoins_within_the_tolerance() {
     }
 }
 
-/// With seed 4, site 61 has one counted link in the first epoch after the partition, and withdraws after the total has counted it.
-/// It gets no proof, so it does not follow that result. About 1 in 10 seeds fails with this duration.
+/// With seed 4, site 61 has one counted link in the first epoch after the partition. It must not withdraw after the total has
+/// counted it, since it would then get no proof and not follow that result.
 #[test]
-#[should_panic(expected = "expected 0.99..1.01")]
-fn known_issue_island_that_rejoins_just_before_an_announcement() {
+fn island_that_rejoins_just_before_an_announcement_stays_within_the_tolerance() {
     for seed in [4, 25, 46, 52, 67, 163, 187] {
         assert_island_rejoins_within_tolerance(seed, 7.52);
     }
 }
 
-/// Half of 40 balancing sites restart, four per second. A site that has had one link left withdraws from an epoch whose
-/// total has counted it, once another link is up. It gets no proof and stops, while the others rely on its power.
+/// Half of 40 balancing sites restart, four per second. A site with one link reports its sum, and then has a second link.
+/// If it withdrew from that epoch, it would get no proof and stop, while the others rely on its power.
 #[test]
-#[should_panic(expected = "expected 0.99..1.01")]
-fn known_issue_site_with_one_link_keeps_its_power_when_its_neighbors_restart() {
+fn site_with_one_link_keeps_its_power_when_its_neighbors_restart() {
     const SEED: u64 = 48;
     let mut scenario = generate_scenario(&GeneratorOptions {
         site_count: 40,

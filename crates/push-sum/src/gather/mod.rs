@@ -261,7 +261,10 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
             return;
         }
         let counted_links = self.get_counted_links();
-        if counted_links.count_ones() == 1 && self.live_links & !counted_links != 0 {
+        // A withdrawal cannot hide a sum that the one peer already has, and the total may count that sum.
+        let is_revealed = self.parent.is_some() && self.summed_links == counted_links;
+        if counted_links.count_ones() == 1 && self.live_links & !counted_links != 0 && !is_revealed
+        {
             // The one peer knows the only mask. A chain of withdrawals that reaches the initiator would
             // leave a total that omits a whole ring, so its last node lets the epoch fail instead.
             let withdrawn_count =
