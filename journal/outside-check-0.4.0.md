@@ -13,7 +13,7 @@ The names in the second column are functions `check_NAME`. Each has a test in wh
 | Promise and source | How it was checked | Verdict |
 |---|---|---|
 | P1: power is within 1% at most 10 s after a setpoint or a fault | `power`, from the battery servers' own power every 10 ms | **Broken** with field inverters, by 0.3 s: 2. Kept with ideal ones, apart from stalls |
-| P1: a fault costs only the lost sites' share, and the survivors take over | `lost_share`, under reversals and constant commands, with balanced ideal batteries | **Broken**: 1 |
+| P1: a fault costs only the lost sites' share, and the survivors take over | `lost_share`, under reversals and constant commands, with balanced ideal batteries | **Broken**: 1, which has been fixed since. Kept in [the repeat](#repeat-on-the-final-code) |
 | P1: without a fault, only the tolerance applies from 0.3 s after a setpoint | `settling` | Missed only beside finding 1 and on a busy machine: 7 |
 | P1: only one component holds the command, and islands have zero net power | `islands`, `status` | Kept |
 | P1: no site is commanded past its rating | `limits`, at the Modbus writes | Kept |
@@ -57,7 +57,7 @@ The names in the second column are functions `check_NAME`. Each has a test in wh
 
 | | Finding | In the known issues of that build |
 |---|---|---|
-| 1 | **A short pause of a gateway takes running sites toward 0 W.** In `takeover` 105, the initiator and 5 of 40 sites were paused for 1 s. From 0.45 s after they resumed, all other sites ramped down for 0.7 s: the error reached 58% of the command, against a lost share of about 13%. In `takeover` 102, 16 of 42 survivors went to 0 W, and the fleet was 28% short for 2.3 s. The machine did not stall in either. In `administration` 101, one of four running gateways reported no majority after a stall of the machine, and the whole fleet was at 0 W for 2 s. The cause was not traced | Only as "a fault can cost more" |
+| 1 | **A short pause of a gateway took running sites toward 0 W. `768ed46d` has fixed that.** In `takeover` 105, the initiator and 5 of 40 sites were paused for 1 s. From 0.45 s after they resumed, all other sites ramped down for 0.7 s: the error reached 58% of the command, against a lost share of about 13%. In `takeover` 102, 16 of 42 survivors went to 0 W, and the fleet was 28% short for 2.3 s. The machine did not stall in either. The resumed initiator had renewed a result whose epoch the sites had closed. In `administration` 101, one of four running gateways reported no majority after a stall of the machine, and the whole fleet was at 0 W for 2 s. That case is not traced, and remains a known issue | Only as "a fault can cost more" |
 | 2 | `random` 103: a ramp-limited inverter needed 13 s to stop after its site was lost. Power settled after 10.3 s, and status omitted up to 360 kW until 13 s after the fault | Yes |
 | 3 | Single rows of status are outside what the meters held. In `gateways` 103, half of the sites restarted, and status omitted up to 7 running ones, which it did count as unreachable. `baseline` 101 and the runs of seed 107 had errors of 150 to 240 kW on a stalling machine | In part |
 | 4 | `membership` 104: 3 saves came 34 s after `fleet rebuild-log`, with one site absent | The promises' page has it |
@@ -96,7 +96,7 @@ Seeds 101 and 102 had 48 sites and the first version of the network. The numbers
 | 120 | `membership` | `power` 1, by 2 kW and 1.2 s, and `status` 12, while stalls touched most of the run. `status_command` 28 is a false alarm: the station had refused the setpoint that the check takes to be in force after all gateways were emptied |
 | 1 | `run_upgrade.py`, from release 0.1.0 | None. A first attempt was ended after a minute, because of an error in the HTTP client |
 
-Seed 120 ran from an empty directory, and took 11 minutes with the commissioning. All eleven profiles have not run at once.
+Seed 120 ran from an empty directory, and took 11 minutes with the commissioning.
 
 ## Changes to the checks
 
@@ -118,3 +118,25 @@ Nobody else has reviewed these. All followed a failure, and the table of runs ha
 
 The first version sent the Modbus and HTTP traffic through the router process too, at normal priority. It now bypasses the router, and the router and the
 battery servers have a higher priority than the nodes. Stalls then touched 2 to 13 s of a recording, until seed 107.
+
+## Repeat on the final code
+
+Another model ran `check_release.py` once on a release build of `8554f979`, with seed 208, unchanged checks and all eleven profiles at once on 18 cores.
+That took 7 minutes without the commissioning. The host took about 12% of the machine, and stalls touched 2 to 11 s of a recording. Afterwards, that model also read the product's journal and one unit test.
+
+It exited with 1. **Of its 22 verdicts, 16 are `kept` and 6 are `BROKEN`**: the deadline, the settling time, status, the save time, the close and the membership commands.
+They omit `random`, whose checks ended with an exception. `orders`, `baseline`, `zones`, `administration`, `sites` and `quiet` had no failed case.
+
+**Finding 1 did not recur.** All 104 cases of `lost_share` pass. `takeover` paused each gateway twice for 1 s, with 5 sites, and no stall touched those pauses.
+Five left the settled power within 1% of the command. The sixth met a reversal, and was 21% short until the sites resumed, within the check's bound.
+
+| Profile | Failed cases | What happened | Recorded stall | In the known issues |
+|---|---|---|---|---|
+| `cap` | `power` 1 | Before any cap or fault, the fleet balanced at 11 times its command, and was up to 1.8% off from about 25.3 to 25.8 s | Not in this recording, but in others at that time | Yes: balancing on a busy host |
+| `takeover` | `settling` 1 | A setpoint at 25.3 s was up to 93 kW, or 1.1%, beyond the bound for 0.03 s | The same | No. It is finding 7 |
+| `takeover` | `status_age` 2 | A false alarm. Status gave 8,484 kW, and a reversal's pulse had reached 8,493 kW within the stated age. The check's samples miss that pulse | No | |
+| `gateways` | `save_time` 6 | Three entry sites went down with all gateways' disks, and nobody saved until they returned. Two other sites then needed 35 s instead of 30 s | No | The wait is, and [the promises](../docs/promises.md) exempt it |
+| `membership` | `close` 4 | Four sites lost their disks exactly at a period's end, and their final amounts are 0.04 to 0.52 off. For the one examined, 1.7 kWh that the battery moved while its site was down went into the ended period, marked as an estimate. Its amount is 1.4% off, and its total energy is exact | No | Yes: a battery that keeps moving while its site is down |
+| `membership` | `membership` 1 | Four `fleet retire` commands started at once while a gateway was cut off, and their revisions came 5 s apart. The last site learned of its retirement after 15 s, and reached 0 W after 35 s instead of 20 s | No | New, and added |
+| `random` | `power` 1, `status` 20 | Finding 2: a paused site's ramp-limited inverter needed 12 s to stop. Power settled after 10.4 s, and the shortfall was off by about 0.2 MW for 3 s | No | Yes |
+| `random` | An exception | One gateway was emptied while a second was cut off, and the second was then rolled back. The gateways reported a lost majority and asked for `fleet rebuild-log`, which the profile never runs. **Its positions, prices, energy, matching, save time and close are not checked.** Run singly, the other checks pass, including `permanence` and `verification` | No | [The manual](../docs/gateway-log.md#recovery) states that limit |

@@ -60,3 +60,18 @@ Each was seen to fail with a defect put in on purpose.
 The script of LOG-3 restarts leaders until the damaged gateway wins. The test needs no luck: the other running gateway lacks committed entries. That raised
 its time from 48 s to about 80 s. The test of VIEW-5 first sent a setpoint, and failed with a delay of 2 s after the other gateways' pause, because a gateway
 without a majority shows none. With a stop, it passes with delays of 0 to 12 s.
+
+## Repeat on the final code
+
+Another model ran 6 adapted cases and all of the 187 but `VIEW-4 cluster/sustainable_power.py` on a release build of `8554f979`, 42 at a time on 12 cores, beside [the outside check](outside-check-0.4.0.md#repeat-on-the-final-code).
+That entry's finding 1 had been fixed by then. The dishonest site was still the build of `25d023aa`, and TRUST-9 and 10 pass with it.
+
+**Of 192 cases, 183 pass, 4 show a bug and 5 reach no trigger.** POWER-14, NET-1 and METER-12 pass in this one run.
+
+| Case | Result | Cause |
+|---|---|---|
+| TRUST-12 | Bug, unlike in the first run: an error of 3.8 points, against at least 5. One automatic repetition gave 7.9 | Probably the draw: the script samples six sites, and [about one run in ten falls below 5](bugs/level-from-both-directions.md). The rounding of status has not changed since `25d023aa` |
+| LOG-20 | Bug, as before | A known issue |
+| POWER-7 | Bug, as before: peaks of 127, 100 and 100% | A known issue |
+| FIELD-4 | Bug, as before | By design. The adapted script passes |
+| LOG-3, both of LOG-12, BILL-16, NET-3 | No trigger, as before | As above. The adapted scripts pass, and LOG-3 has none |
