@@ -324,3 +324,47 @@ The machines mostly wait. Of the ten last hosts of the new build, four had over 
 
 **Question.** No two releases have run alternately on the same machines, and the machines have mattered more than the builds. What does 0.4.0 gain over 0.3.0 in `churn`,
 on three fresh seeds? And what is its calm response over 300 setpoints? One machine starves 4,000 sites, so the cluster is that of the first table.
+
+Both releases ran in the order of the columns **on the same machines**, without a grid meter, and 0.4.0's checker judged both. 0.4.0 is `0edd4f41` without its last fixes: those of an overdue
+initiator, of the watchdog's notice and of the zones. The fix of a node's withdrawal came later too.
+
+```sh
+options="--sites 4000 --pattern reversal --spacing 2.03 --crash-period 5 --faults kill,gateway-kill,pause --duration 205 --settlement-interval 85"
+nexbridge scenario generate churn $options --seed 48101 --fault-period 42    # and 48102, 48103
+nexbridge scenario generate dense $options --seed 48104 --fault-period 13
+nexbridge scenario generate calm --sites 4000 --pattern reversal --spacing 1.013 --seed 48105 --duration 306 --settlement-interval 130 --crash-period 60
+```
+
+| `churn`, 101 setpoints per run. Times in seconds | 48101: 0.4.0 | 0.3.0 | 48102: 0.4.0 | 0.3.0 | 48103: 0.4.0 | 0.3.0 |
+|---|---|---|---|---|---|---|
+| Response: p50, p90 | 0.20, 0.29 | 0.22, 1.67 | 0.21, 0.30 | 0.23, 1.88 | 0.18, 0.29 | 0.22, 2.30 |
+| **p99**, slowest. The limit under a fault is 0.8 | **1.71**, 2.25 | **3.97**, 4.27 | **0.47**, 0.61 | **5.36**, 6.05 | **0.72**, 1.15 | **5.04**, 7.07 |
+| Time outside per setpoint, p99 | 1.28 | 3.44 | 0.47 | 4.86 | 0.72 | 4.15 |
+| Worst error; time within the tolerance (%) | 22; 97.9 | 100; 87.4 | 12; 99.5 | 101; 86.5 | 5; 98.8 | 100; 84.8 |
+| Mean charge by ratio consensus (%) | 93 | 25 | 99 | 37 | 95 | 49 |
+| Save: median, slowest | 14.2, 21.3 | 6.7, 9.2 | 14.0, 21.2 | 6.6, 9.1 | 14.1, 20.8 | 7.0, 7.7 |
+| CPU of the median site (%) | 0.38 | 0.27 | 0.38 | 0.28 | 0.36 | 0.27 |
+| Promises that fail | None | P1 | None | P1 | None | P1 |
+
+Over all 303 setpoints, the p99 is **0.75 s against 5.04 s**, and 3 responses took over 1 s against 54. A fourth would have put the p99 above 1 s, so the goal is met without a margin,
+and one run of three misses it. The costs are 38% more CPU time and a save that takes twice as long. 0.3.0 fails only the rules that it did not have: those on a fault's cost and on the calm tolerance.
+Some host's recorded stall covers 48 to 73% of each run of 0.4.0, but no rule needed that excuse.
+
+| 0.4.0. Times in seconds | `churn` 48101 | 48102 | 48103 | `dense` | `calm` |
+|---|---|---|---|---|---|
+| Response: p50, p90, **p99**, slowest | Above | Above | Above | 0.20, 0.42, **1.22**, 2.32 | @C1 |
+| A host's power starts to move: half, 90% and all of the hosts, p50 of the setpoints | 0.06, 0.07, 0.09 | 0.06, 0.07, 0.09 | 0.06, 0.07, 0.08 | 0.06, 0.07, 0.08 | @C2 |
+| The same, p99 | 0.07, 0.09, 0.25 | 0.07, 0.09, 0.26 | 0.08, 0.09, 0.30 | 0.07, 0.10, 0.40 | @C3 |
+| Half of its step: p50 | 0.11, 0.12, 0.16 | 0.11, 0.12, 0.17 | 0.11, 0.11, 0.14 | 0.11, 0.11, 0.16 | @C4 |
+| p99 | 0.12, 0.17, 0.63 | 0.12, 0.15, 0.41 | 0.12, 0.14, 0.61 | 0.12, 0.17, 1.02 | @C5 |
+| 90% of its step: p50 | 0.15, 0.16, 0.23 | 0.15, 0.16, 0.25 | 0.14, 0.16, 0.20 | 0.15, 0.16, 0.25 | @C6 |
+| Cores: programs, kernel, interrupts, disk, stolen, idle (%) | 10, 15, 3, 0, 9, 63 | 10, 15, 3, 0, 9, 63 | 9, 14, 3, 0, 6, 67 | 9, 14, 3, 0, 8, 66 | @C7 |
+| Promises that fail | None | None | None | None | @C8 |
+
+These machines had half the stolen time of the previous table's, which probably explains the lower figures. Nothing since then was shown to shorten the tail.
+
+**The machines mostly wait: 0.06 s for the links, and 0.09 s for the inverters. Why the last ones were last: a fault.** The two slowest responses of `churn`, 2.25 and 1.71 s, belong to setpoints within 0.1 s
+of the kill of a tenth of the sites. The third, 1.15 s, met no mass fault and was not traced. Two of the three slowest of `dense` came within 0.6 s after a mass fault, and the slowest, 2.32 s, was not traced.
+
+**What stands in the way.** Sites that die during a setpoint's flood hold an unknown part of its step until their inverters revert, 2 s later. [No message shows which part](slowest-setpoints.md).
+Only a grid meter or a shorter revert timeout can end that wait.
