@@ -572,3 +572,4 @@ missed the share by 2%. The cause was not traced, and may be the checker's.
 | `short_stalls_of_sites_keep_the_power_in_tolerance_while_balancing_starts` is an expected failure on four seeds. It had passed only in some draws of the losses | **None** |
 | Scenario 46 of `offset_follows_a_restart_of_the_gateway_at_once` is an expected failure again, after 1 of its 16 draws failed. Scenario 54 remains a test | **None** |
 | `short_pause_of_the_initiator_and_some_sites_costs_only_their_share` first demanded 1% and failed with errors of up to 85%. With the fix, errors of up to 15% remained, which is the paused sites' share, so it now asserts the promises | **None** |
+| The fix of the withdrawals made two expected failures pass: `schedule_resumes_together_with_its_offset` and `balancing_ramps_on_slow_links_stay_within_the_tolerance`. Further draws of the same scenarios still failed, so both now use those | **None** |

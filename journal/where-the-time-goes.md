@@ -326,7 +326,7 @@ The machines mostly wait. Of the ten last hosts of the new build, four had over 
 on three fresh seeds? And what is its calm response over 300 setpoints? One machine starves 4,000 sites, so the cluster is that of the first table.
 
 Both releases ran in the order of the columns **on the same machines**, without a grid meter, and 0.4.0's checker judged both. 0.4.0 is `0edd4f41` without its last fixes: those of an overdue
-initiator, of the watchdog's notice and of the zones. The fix of a node's withdrawal came later too.
+initiator and of the watchdog's notice. The fix of a node's withdrawal came later too.
 
 ```sh
 options="--sites 4000 --pattern reversal --spacing 2.03 --crash-period 5 --faults kill,gateway-kill,pause --duration 205 --settlement-interval 85"
@@ -352,14 +352,14 @@ Some host's recorded stall covers 48 to 73% of each run of 0.4.0, but no rule ne
 
 | 0.4.0. Times in seconds | `churn` 48101 | 48102 | 48103 | `dense` | `calm` |
 |---|---|---|---|---|---|
-| Response: p50, p90, **p99**, slowest | Above | Above | Above | 0.20, 0.42, **1.22**, 2.32 | @C1 |
-| A host's power starts to move: half, 90% and all of the hosts, p50 of the setpoints | 0.06, 0.07, 0.09 | 0.06, 0.07, 0.09 | 0.06, 0.07, 0.08 | 0.06, 0.07, 0.08 | @C2 |
-| The same, p99 | 0.07, 0.09, 0.25 | 0.07, 0.09, 0.26 | 0.08, 0.09, 0.30 | 0.07, 0.10, 0.40 | @C3 |
-| Half of its step: p50 | 0.11, 0.12, 0.16 | 0.11, 0.12, 0.17 | 0.11, 0.11, 0.14 | 0.11, 0.11, 0.16 | @C4 |
-| p99 | 0.12, 0.17, 0.63 | 0.12, 0.15, 0.41 | 0.12, 0.14, 0.61 | 0.12, 0.17, 1.02 | @C5 |
-| 90% of its step: p50 | 0.15, 0.16, 0.23 | 0.15, 0.16, 0.25 | 0.14, 0.16, 0.20 | 0.15, 0.16, 0.25 | @C6 |
-| Cores: programs, kernel, interrupts, disk, stolen, idle (%) | 10, 15, 3, 0, 9, 63 | 10, 15, 3, 0, 9, 63 | 9, 14, 3, 0, 6, 67 | 9, 14, 3, 0, 8, 66 | @C7 |
-| Promises that fail | None | None | None | None | @C8 |
+| Response: p50, p90, **p99**, slowest | Above | Above | Above | 0.20, 0.42, **1.22**, 2.32 | 0.18, 0.24, **0.37**, 0.62 |
+| A host's power starts to move: half, 90% and all of the hosts, p50 of the setpoints | 0.06, 0.07, 0.09 | 0.06, 0.07, 0.09 | 0.06, 0.07, 0.08 | 0.06, 0.07, 0.08 | 0.06, 0.06, 0.08 |
+| The same, p99 | 0.07, 0.09, 0.25 | 0.07, 0.09, 0.26 | 0.08, 0.09, 0.30 | 0.07, 0.10, 0.40 | 0.07, 0.08, 0.20 |
+| Half of its step: p50 | 0.11, 0.12, 0.16 | 0.11, 0.12, 0.17 | 0.11, 0.11, 0.14 | 0.11, 0.11, 0.16 | 0.10, 0.11, 0.14 |
+| p99 | 0.12, 0.17, 0.63 | 0.12, 0.15, 0.41 | 0.12, 0.14, 0.61 | 0.12, 0.17, 1.02 | 0.12, 0.13, 0.30 |
+| 90% of its step: p50 | 0.15, 0.16, 0.23 | 0.15, 0.16, 0.25 | 0.14, 0.16, 0.20 | 0.15, 0.16, 0.25 | 0.14, 0.15, 0.19 |
+| Cores: programs, kernel, interrupts, disk, stolen, idle (%) | 10, 15, 3, 0, 9, 63 | 10, 15, 3, 0, 9, 63 | 9, 14, 3, 0, 6, 67 | 9, 14, 3, 0, 8, 66 | 11, 16, 4, 0, 8, 61 |
+| Promises that fail | None | None | None | None | None |
 
 These machines had half the stolen time of the previous table's, which probably explains the lower figures. Nothing since then was shown to shorten the tail.
 
@@ -368,3 +368,25 @@ of the kill of a tenth of the sites. The third, 1.15 s, met no mass fault and wa
 
 **What stands in the way.** Sites that die during a setpoint's flood hold an unknown part of its step until their inverters revert, 2 s later. [No message shows which part](slowest-setpoints.md).
 Only a grid meter or a shorter revert timeout can end that wait.
+
+`calm` is at three times its limit of 0.056 s. Four of its five last hosts were last in the first 5 s, while balancing ramps up, and the fifth had 74% of its time stolen.
+
+### Against the baseline, on one machine
+
+`c8e0f9e` and 0.4.0 ran `churn` alternately with 4,000 sites on 32 cores, for 104 s and 52 setpoints, with the seeds 48201 to 48203. The p99 of so few is the slowest. **Neither series is a clean comparison.**
+
+| p50 and slowest response over all setpoints (s) | 48201 | 48202 | 48203 |
+|---|---|---|---|
+| Quiet host: `c8e0f9e` | Lost | Lost | Lost |
+| `0edd4f41` | 0.24, 2.27 | 0.23, 2.48 | 0.24, 1.23 |
+| Host with 8 to 35% of its time stolen: `c8e0f9e` | 1.92, 25.0 | 0.40, 5.83 | 0.39, 3.71 |
+| `8554f979` | **Not finished after 260 s** | **Not finished after 260 s** | 0.41, 2.73 |
+
+In the first series the checker could not read the baseline's records, and my script hid that error. The baseline's own p99 was 0.39 to 0.42 s, but it omits the 8 to 12 setpoints that met a fault.
+All three quiet runs of 0.4.0 broke P1, by up to 4% of the command, and kept P3 and P4. They used 1.7 times the baseline's CPU time, the runner included. So a starved host hurts 0.4.0 more,
+and the two unfinished runs were not traced.
+
+### Growth
+
+`scripts/time-growth 2000 2000` ran once on 30 cores, beside simulations at idle priority. `fleet add` took 2.2 s, and all sites were in service after 38 s. **Power missed the tolerance** for 8.6 s of 58 s,
+and fell to 0 W 5.6 s after the start, presumably while 2,000 processes started on the fleet's own cores. It was not traced, nor repeated with real-time priority.

@@ -154,11 +154,11 @@ fn shortfall_refers_to_a_setpoint_that_only_a_cut_off_gateway_has_received() {
 #[test]
 #[should_panic(expected = "power_tolerance")]
 fn balancing_ramps_on_slow_links_stay_within_the_tolerance() {
-    assert_rule_holds_in_campaign(
-        Campaign::General,
-        &[12_001_213, 12_001_400],
-        "power_tolerance",
-    );
+    // Only a few draws of the losses in a hundred meet the bug.
+    let scenario = generate_random_scenario(Campaign::General, 12_001_400).unwrap();
+    for seed in 12_001_425..12_001_505 {
+        assert_rule_holds(&scenario, seed, "power_tolerance");
+    }
 }
 
 #[test]
@@ -405,7 +405,10 @@ fn offset_follows_a_restart_of_the_gateway_at_once() {
 #[test]
 #[should_panic(expected = "but the setpoint was")]
 fn schedule_resumes_together_with_its_offset() {
-    assert_rule_holds_in_campaign(Campaign::Schedule, &[46], "truthful_status");
+    let scenario = generate_random_scenario(Campaign::Schedule, 46).unwrap();
+    for seed in 112..212 {
+        assert_rule_holds(&scenario, seed, "truthful_status");
+    }
 }
 
 /// Every site loses its disk while its new meter reads zero.
